@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/appfile"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/guest/samples"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -100,4 +102,24 @@ func TestADevnetHasTheKernelUnlessItsFlagsAskForWhatTheKernelCannotDo(t *testing
 	if _, err := (&devnetCmd{chainFlags: chainFlags{Kernel: new(true), presetFlag: presetFlag{chain.Hourly}}}).planNew(); err == nil {
 		t.Error("--kernel gave way to --preset hourly")
 	}
+}
+
+func TestTheKernelDoesNotTakeOverMoneyThatAnEarlierGuestMade(t *testing.T) {
+	faulty := guesttest.Faulty(t, abi.RefundContract)
+	term := startChainWith(t, func(p *setup.Plan) {
+		p.Constants.TraceBits, p.Constants.UnbondBlocks = 22, 10
+		p.Constants, p.Guest = chain.Continuous.Fill(p.Constants), faulty
+	})
+	const enact = `kestrel amend sign $f --key authority.key; kestrel amend announce $f --wait; kestrel withdraw 1 --anew --wait`
+	term.run(fmt.Sprintf(`kestrel call --argument 500 --seed %d`, guesttest.Mint))
+	term.fail(`kestrel amend propose a.json --kernel`, "only the built-in guest")
+	term.run(`f=plain.json; kestrel amend propose $f --built-in-guest; ` + enact)
+	term.fail(`kestrel amend propose a.json --kernel`, "owes more than the escrow holds, by $5.00")
+	term.fail(`env -u KESTREL_WATCHERS kestrel amend propose a.json --kernel`, "name a watcher")
+
+	term.run(`kestrel pay escrow 5.00`)
+	term.run(`f=a.json; until kestrel amend propose $f --kernel; do sleep 0.2; done; ` + enact)
+	must(t, os.WriteFile(filepath.Join(term.dir, "swap.app"), samples.Swap(), 0o600))
+	term.run(`kestrel call --app $(kestrel app deploy swap.app --json | jq -r .id) --limit 10.00 1 1000 0`, "Result: 999")
+	term.run(`kestrel withdraw 2 --wait`, "The money is in the recipient's account")
 }
