@@ -118,6 +118,8 @@ def play(c, args):
         if spawn.failures or any(view.get('alarm') for view in u.views.values()):
             break
         faults.play(theme, random.Random(rng.random()), args.control)
+        if not args.control:
+            faults.vouch_for_the_past(patience=0)
     u.sending = False
     if c.picky and until(lambda: not any(t.is_alive() for t in u.senders), 60):
         u.stop_the_guest()
@@ -130,6 +132,8 @@ def play(c, args):
             time.sleep(4)
     sent = until(lambda: not any(t.is_alive() for t in u.senders), 60)
     settled = args.control or until(lambda: not u.unsettled, 150)
+    if not args.control:
+        faults.vouch_for_the_past(patience=20)
     record.event('drained', ok=sent and settled, record_epochs=u.status['constants']['record_epochs'])
     time.sleep(5)
     if not args.control:

@@ -58,6 +58,17 @@ class Disk:
         finally:
             os.close(fd)
 
+    def size(self): return (s := os.statvfs(self.path)).f_blocks * s.f_frsize
+    def free(self): return (s := os.statvfs(self.path)).f_bavail * s.f_frsize
+
+    def resize(self, path, size):
+        """Makes a file take so many bytes of this disk."""
+        with open(path, 'ab') as f:
+            if size > f.tell():
+                os.posix_fallocate(f.fileno(), f.tell(), size - f.tell())
+            elif size < f.tell():
+                f.truncate(size)
+
     def freeze(self): self.ioctl(0xc0045877)
     def cut_power(self): self.ioctl(0x8004587d, 2)  # EXT4_IOC_SHUTDOWN, flushing neither data nor journal
 
@@ -191,7 +202,7 @@ class Cluster:
         self.pruning = self.replicas[(2, 0, 5)[(seed - 1) % 3]:] * prunes  # three of them, all, or none
         for node in self.replicas:
             node.settings |= dict(retain_entries=32, retention=f'{RETENTION_S}s' if node in self.pruning else 'forever')
-        for node in (self.providers + self.watchers) * bool(self.pruning):  # A wiped one may find the epochs that it must check pruned.
+        for node in self.providers * bool(self.pruning):  # A wiped one may find the epochs that it must check pruned. For the watcher, see vouch_for_the_past.
             node.settings['trust_up_to'] = 10**9
         os.environ.update(KESTREL_REPLICAS=listed(self.replicas), KESTREL_CA='ca.pem', KESTREL_CHAIN=self.genesis['chain'],
                           SSL_CERT_FILE=os.path.abspath('ca.pem'), NODE_EXTRA_CA_CERTS='ca.pem', XDG_STATE_HOME=os.path.abspath('state'))

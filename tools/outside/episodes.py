@@ -101,7 +101,7 @@ class Undone(Episode):
     """Four restores that lose blocks. Half of the readers sleep through each, until the chain has grown past their cursors again."""
 
     def story(self):
-        u, self.orders, self.paying = self.users, [], True
+        u, self.orders, self.receipts, self.paying = self.users, [], [], True
         self.shop, self.payee = u.customers
         self.record.event('cast', shop=self.shop.address, payee=self.payee.address)
         self.readers = [Reader(u, self.shop.address, *how) for how in itertools.product(['Ledger/Feed', 'Watcher/Feed'], ['page', 'event'], ['resume', 'cursor'], [False, True])]
@@ -112,9 +112,6 @@ class Undone(Episode):
             u.repeat('sending', 0.2, self.pay, key)
         for step in self.rng.sample([self.twice_from_one_backup, self.from_images], 2):
             step()
-        for reader in [r for r in self.readers if r.field != 'resume']:  # Only a `resume` is promised to show the last kind.
-            reader.awake = False
-            self.readers.remove(reader)
         self.from_images(told=False)
 
     def pay(self, key):
@@ -169,6 +166,7 @@ class Undone(Episode):
         """No block up to `kept` may be lost."""
         u, sleepers = self.users, [r for r in self.readers if r.sleeps]
         self.pay_for(self.rng.randint(20, 30))
+        self.take_receipt(self.send(u.people[2], 'pay', u.people[3].address, 1))
         for reader in sleepers:
             reader.awake = False
         self.exchanges[True].stop()
@@ -185,6 +183,20 @@ class Undone(Episode):
             reader.awake = True
         self.exchanges[True].start()
         self.reckon()
+        self.verify_receipts()
+
+    def take_receipt(self, move):
+        path = f'receipt{next(self.c.serial)}.json'
+        sh(f'bin/kestrel receipt {move["id"]} --out {path}')
+        self.receipts.append(dict(path=path, height=move['saved'], since=self.record.now()))
+
+    def verify_receipts(self):
+        """Checks every receipt so far against a new one, and then takes one of a block that the next restore keeps."""
+        sh(f'bin/kestrel receipt {self.shop.address} --out {(now := f"roster{next(self.c.serial)}.json")}')
+        for r in self.receipts:
+            done = subprocess.run(['bin/kestrel', 'verify', r['path'], '--chain', self.users.chain, '--roster', now], capture_output=True, text=True)
+            self.record.event('verified', **r, code=done.returncode, said=done.stderr[-200:])
+        self.take_receipt(self.send(self.users.people[2], 'pay', self.users.people[3].address, 1))
 
     def reckon(self):
         """Once no order can be saved any more, it looks each up, and lets every reader finish."""
@@ -224,9 +236,10 @@ class NewGuest(Episode):
             u.repeat('sending', 0.3, step)
         for node in self.c.executors:
             u.repeat('reading', 0.2, self.read, node)
-        for name, source, flags in ('cells1', 'cells', '-DVERSION=1'), ('cells2', 'cells', '-DVERSION=2'), ('mute', 'mute', ''):
+        guests = [('cells1', 'cells', '-DVERSION=1', []), ('cells2', 'cells', '-DVERSION=2', ['--scratch=keep']), ('mute', 'mute', '', ['--scratch=clear', '--no-call-data'])]
+        for name, source, flags, stated in guests:
             fee = u.status['constants']['move_fee'] + 1
-            self.announce('--guest', compile_guest(source, name + '.elf', flags), f'--set=move_fee={fee}')
+            self.announce('--guest', compile_guest(source, name + '.elf', flags), f'--set=move_fee={fee}', *stated)
             if not until(lambda: u.status['constants']['move_fee'] == fee, 150):
                 raise RuntimeError('the new terms did not take effect')
             since = u.status['amendments']['since']

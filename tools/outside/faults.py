@@ -273,6 +273,23 @@ class Faults:
         if not safe:
             raise RuntimeError('the replicas did not mend, so no more faults are allowed')
 
+    def view_of(self, node):
+        """What a replica says of itself. The first call after its restart meets a dead connection, so it is asked again."""
+        view = until(lambda: 'error' not in (said := self.users.call(node, 'Ledger/Replica')) and said, 5)
+        if not view:
+            raise RuntimeError(f'{node} does not answer, though it was mended')
+        return view
+
+    def vouch_for_the_past(self, patience):
+        """The runbook's step for a watcher that has had to take pruned epochs on trust. The judge sees whether any node had an alarm."""
+        watcher = self.c.watchers[0]
+        def settled(): return (s := self.users.call(watcher, 'Watcher/Status')).get('ready') and not s['checking'] and s
+        status = self.c.pruning and until(settled, patience)
+        if status and status['trusted_epoch'] > watcher.settings.get('trust_up_to', 0):
+            self.record.event('vouched', node=watcher.name, epoch=status['trusted_epoch'], doubt=status['doubt'])
+            watcher.settings['trust_up_to'] = status['trusted_epoch']
+            self.hold('restart', watcher, 0)
+
     def floors(self):
         """The floor that each replica states, if all five serve."""
         views = {n.name: self.users.call(n, 'Ledger/Replica') for n in self.c.replicas}
@@ -832,7 +849,7 @@ class Faults:
             for _ in range(8):  # An emptied replica may fetch every block before it first prunes.
                 self.hold('wipe', node, 0.1)
                 self.mend()
-                view = self.users.call(node, 'Ledger/Replica')
+                view = self.view_of(node)
                 if view['disk']['blocks_fetched'] < view['height'] - copied - 10:
                     break
         with self.fault('roll_back', first):

@@ -1,5 +1,5 @@
 """How the check waits, and what it does for replicas that cannot mend."""
-import json, types, unittest
+import itertools, json, types, unittest
 from unittest import mock
 import faults, losses
 
@@ -14,6 +14,20 @@ class UntilTest(unittest.TestCase):
 
     def test_it_keeps_its_limit(self):
         self.assertFalse(faults.until(lambda: False, 0.2))
+
+
+class ViewTest(unittest.TestCase):
+    def view(self, *answers):
+        said, f = itertools.chain(answers, itertools.repeat(answers[-1])), faults.Faults.__new__(faults.Faults)
+        f.users = types.SimpleNamespace(call=lambda *_: next(said))
+        with mock.patch('time.sleep'), mock.patch('time.monotonic', itertools.count().__next__):
+            return f.view_of('replica1')
+
+    def test_a_dead_connection_is_no_failure(self):
+        self.assertEqual(self.view(dict(error='no answer'), dict(height=7)), dict(height=7))
+
+    def test_a_mended_replica_that_stays_silent_is(self):
+        self.assertRaises(RuntimeError, self.view, dict(error='no answer'))
 
 
 def fault(name, *who, detail=''): return dict(event='fault', name=name, who=who, detail=detail)

@@ -19,6 +19,7 @@ SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid
 BACKUP_EXCUSES = 'lacks what the backup needs', 'leaves out some of the replica', 'nothing shows that its chain continues'  # from the runbook
 CROWD_TIP, STOPPING_AMOUNT = 5, 666_666
 STALL_S, MEND_S = 8, 45  # what "within seconds" is taken to mean, for a new leader and for five sound replicas
+OUTAGE_S = 10  # A block that is so late counts as an outage of a majority.
 LIKELY_BLOCKS = 25  # what "likely" is taken to mean: half of all expected heights are this near
 
 
@@ -31,9 +32,9 @@ class Judge(Status, Upkeep, Rules):
         self.cast = self.events['cast'][0]
         self.old = self.chain['kind'] == 'upgraded'  # The release that founded it had no trials, and no refunds.
         self.promised = self.constants['window'] + self.chain['bound']
-        for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
+        for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.cursors, self.feeds, self.histories, self.freshness, self.pruning,
                      self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.leave_the_old_release, self.references,
-                     self.other_clients, self.commands, self.given_up, self.kept, self.refunds, self.alarms, self.forecasts, self.printed, self.operators, self.upkeep):
+                     self.other_clients, self.commands, self.given_up, self.kept, self.refunds, self.alarms, self.vouching, self.forecasts, self.printed, self.operators, self.upkeep):
             step()
 
     def leave_the_old_release(self):
@@ -205,11 +206,24 @@ class Judge(Status, Upkeep, Rules):
             if since < c['began'] and not SPOILING & set(faults):
                 self.must('P31 P59 a watcher that keeps its disk keeps its verdicts', c['got'].get('error') != 'not_found', c, since, faults)
 
+    def cursors(self):
+        for c in (c for kind in ('Ledger/Feed', 'Watcher/Feed', 'from a height') for c in self.calls[kind] + self.failed[kind]):
+            promise, cursor, detail = 'P24' if c['call'] == 'Ledger/Feed' else 'P33', c['ask']['cursor'], c['got'].get('unplaced')
+            if not detail:
+                self.must(f'{promise} no cursor is refused, since no block was undone', c['got'].get('error') != 'invalid_argument', c)
+                continue
+            self.must(f'{promise} only a bare height from after an outage of a majority is called unplaced',
+                      cursor.isdigit() and 'newest_first' not in c['ask'] and int(cursor) > detail['height'] and self.may_follow_an_outage(detail['height'] + 1), c)
+            self.must(f'{promise} and the cursor that is offered for it names the same place', not detail['cursor'] or place(detail['cursor']) == place(cursor), c)
+
+    def may_follow_an_outage(self, height):
+        """Whether a block came between the start of an outage of a majority and its mending, or was late by 10 s. Its time is when it was first heard of."""
+        t, mended = self.when(height), [e['t'] for e in self.events['mended']]
+        return t - self.when(height - 2) > OUTAGE_S or any(began - 1 <= t <= next((m + 1 for m in mended if m > began), math.inf) for began, _ in self.wary_spans)
+
     def feeds(self):
         self.payments, self.gaps, self.paid_at = collections.defaultdict(collections.Counter), set(), {}
         for method, promise in ('Ledger/Feed', 'P24'), ('Watcher/Feed', 'P33'):
-            for c in self.calls[method] + self.failed[method]:
-                self.must(f'{promise} no cursor is refused, since no block was undone', c['got'].get('error') != 'invalid_argument', c)
             chains = {}
             for c in (c for c in self.calls[method] if 'newest_first' not in c['ask']):
                 key, a = c['ask']['key'], c['got']
@@ -218,7 +232,7 @@ class Judge(Status, Upkeep, Rules):
                     chains[key] = dict(base=place(c['ask']['cursor'])[0], ledger=0, received=0, sent=0, seen=set())
                 f = chains[key]
                 f['end'] = place(a['cursor'])
-                self.must(f'{promise} both cursors of a page or an event name one place', all(place(x['resume']) == place(x['cursor']) for x in [a, *a['events']]), c)
+                self.must(f'{promise} both cursors of a page or an event are one text', all(x['resume'] == x['cursor'] for x in [a, *a['events']]), c)
                 for e in a['events']:
                     self.must(f'{promise} a feed lists nothing twice', place(e['cursor']) not in f['seen'], c)
                     f['seen'].add(place(e['cursor']))
@@ -491,6 +505,8 @@ class Judge(Status, Upkeep, Rules):
                 self.must(f'{promises[name]} the {name} never pays twice', count == 1, amount, count)
         for e in (e for e in self.events['client'] if e['name'] in ('script', 'box')):
             self.must('P35 no two commands exit 0 for one unnamed payment', e['codes'].count(0) <= 1, e)
+        for e in (e for e in self.events['client'] if 'made_by' in e and (sinks[e['name']], e['amount']) in self.paid_at):
+            self.must('P70 an unnamed command exits 0 only for a payment that was saved after it began', self.paid_at[sinks[e['name']], e['amount']] > self.heard.at(e['made_by']), e)
         # An order with a reference that has expired may be signed again, and only that later run says whether it is paid.
         renewed = {(e['name'], e['amount']): e for e in self.events['client'] if e.get('renewed')}
         for e in self.events['client'] if self.events['books'] else []:
@@ -638,6 +654,22 @@ class Judge(Status, Upkeep, Rules):
                 self.must('P75 and ends it when that epoch is confirmed', not c['got']['alarm'], c)
         for e in self.events['alarm']:
             self.must('P75 status shows the alarm, and deposit signs nothing', e['said'] and e['said'][:40] in e['shown'] and e['code'] == 1, e)
+
+    def vouching(self):
+        for c in self.calls['Watcher/Status']:
+            s = c['got']
+            if not s['vouches']:
+                self.must('P75 a watcher that does not vouch says why', s['doubt'] or c['node'].startswith('validator'), c)
+                continue
+            self.must('P75 only a watcher or a provider vouches, and only while it is ready and has no alarm', s['ready'] and not s['alarm'] and not c['node'].startswith('validator'), c)
+            if c['node'].startswith('watcher'):  # The providers' operator has vouched for all that is pruned.
+                allowed = max((e['epoch'] for e in self.events['vouched'] if e['t'] < c['t']), default=0)
+                self.must('P75 and only for what it has checked, or its operator has vouched for', s['trusted_epoch'] <= allowed and (allowed or not s['checking']), c, allowed)
+        for e in self.events['vouched']:
+            self.must('P75 a watcher that needs its operator\'s word names the epoch', 'trust_up_to' in e['doubt'] and str(e['epoch']) in e['doubt'], e)
+        for e in self.events['books']:
+            last = {c['node']: c for c in self.calls['Watcher/Status'] if c['t'] < e['t'] and not c['node'].startswith('validator')}
+            self.must('P59 P75 in the end the watcher and every provider vouch', len(last) == 4 and all(c['got']['vouches'] for c in last.values()), [c for c in last.values() if not c['got']['vouches']])
 
     def forecasts(self):
         """The stages, causes and times of withdrawals, epochs and the chain, against what then happened."""
@@ -830,6 +862,8 @@ DOCTORINGS = [
     ('P24', answer('Ledger/Feed', lambda c: 'newest_first' not in c['ask'] and any(e['ledger_out'] for e in c['got']['events'])), lambda c: c['got']['events'].clear()),
     ('P24', answer('Ledger/Feed', lambda c: 'newest_first' in c['ask'] and c['got']['more']), lambda c: c['got'].update(more=False)),
     ('P24', answer('Ledger/Feed', lambda c: 'newest_first' in c['ask']), lambda c: c.update(got=dict(error='invalid_argument'))),
+    ('P24', answer('Ledger/Feed', lambda c: 'newest_first' not in c['ask'] and c['got']['events']), lambda c: add(c['got']['events'][0], 'resume', '0')),
+    ('P24', answer('Ledger/Feed', lambda c: '-' in c['ask']['cursor']), lambda c: c.update(got=dict(error='invalid_argument', unplaced=dict(cursor='', height=0)))),
     ('P25', lambda c: told('ok')(c) and has_its_name_alone(JUDGE.orders[c['ask']['id']]), lambda c: c['got']['receipts'][0].update(reason='reference_forgotten', height=0)),
     ('P23', answer('Ledger/Withdrawals'), lambda c: c['got'].update(floor=c['got']['height'])),
     ('P31', answer('Watcher/Verdict'), lambda c: c['got'].update(accepted=not c['got']['accepted'])),
@@ -844,10 +878,13 @@ DOCTORINGS = [
     ('P69', answer('by reference', lambda c: c['got'].get('move', {}).get('saved', 0) > max(0, c['got']['height'] - 100)), lambda c: c['got'].pop('move')),
     ('P70', event('twice', lambda e: e['codes'].count(3) == 2), lambda e: e.update(codes=[0])),
     ('P70', event('client', lambda e: e['name'] == 'command'), lambda e: e.update(result='unknown', since=10**9)),
+    ('P70', event('client', lambda e: e['name'] == 'script' and 'made_by' in e), lambda e: e.update(made_by=e['t'] + 5)),
     ('P71', event('refused'), lambda e: e.update(done=True)),
     ('P73', answer('Ledger/Move', lambda c: c['got'].get('move', {}).get('kind') == 'deposit' and JUDGE.orders[c['ask']['id']]['valid']), lambda c: c['got']['move'].update(refund=dict(at=c['got']['height']))),
     ('P74', answer('Watcher/Feed', lambda c: 'newest_first' not in c['ask'] and c['got']['events']), lambda c: add(c['got']['events'][0], 'sent', 1)),
     ('P75', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c)['payout'], 'amount', -1)),
+    ('P75', answer('Watcher/Status', lambda c: c['node'] == 'validator1'), lambda c: c['got'].update(vouches=True)),
+    ('P75', answer('Watcher/Status', lambda c: c['node'] == 'watcher1' and c['got']['vouches']), lambda c: c['got'].update(trusted_epoch=10**6)),
     ('P76', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(overdue=True, delayed=True)),
     ('P76', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c), 'closed', 1)),
     ('likely', event('end'), lambda _: move_forecasts(-2 * LIKELY_BLOCKS - 1)),
@@ -921,7 +958,7 @@ def control(j):
     alarmed = {c['node'] for c in j.calls['Watcher/Status'] if c['got']['alarm']}
     print(f'Control, with no honest validator: broken are {sorted(broken)}. The lie won in block {won}; the last quote died in {quoted}; {len(alarmed)} of 4 raised the alarm.')
     robbed = not continuous() or liars['stolen'] > 0
-    return robbed and {'P1', 'P6'} <= broken and 'P0' not in broken and quoted < won and len(alarmed) == 4
+    return robbed and {'P1', 'P6'} <= broken and 'P0' not in broken and quoted < won and len(alarmed) == 4 and not any('vouch' in rule for rule in j.broken if 'in the end' not in rule)
 
 
 if __name__ == '__main__':

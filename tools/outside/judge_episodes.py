@@ -37,6 +37,7 @@ class Undone(Episode):
         self.cast = self.events['cast'][0]
         self.no_alarm()
         self.cursors()
+        self.receipts()
         for e in self.events['reckoned']:
             found = {c['ask']['id']: c['got'].get('move') for c in self.calls['Ledger/Move'] if e['began'] <= c['began'] <= e['t']}
             self.survivors(e, found)
@@ -61,6 +62,18 @@ class Undone(Episode):
                 self.must('P24 P119 a cursor of a lost block is refused, however far the chain has grown', error and (error != 'invalid_argument' or 'undone' in c['got']), c)
             if self.fate(height, since, c['t']) == 'kept':
                 self.must('P24 a cursor of a block that was kept is not refused', error != 'invalid_argument', c)
+
+    def told_since(self, e): return any(e['since'] < r['stopped'] < e['t'] and 'untold' not in r['how'] for r in self.events['undone'])
+
+    def receipts(self):
+        for e in self.events['verified']:
+            fate = self.fate(e['height'], e['since'], e['t'])
+            if fate == 'lost' or self.told_since(e):
+                self.must('P119 --roster refuses the receipt of a lost block or an earlier era, whether or not the replicas were told', e['code'] == 1, e)
+            elif fate == 'kept':
+                self.must('P94 and takes that of a block which was kept', e['code'] == 0, e)
+        self.must('P0 both kinds of receipt met a restore that nobody was told of',
+                  {self.fate(e['height'], e['since'], e['t']) for e in self.events['verified'] if not self.told_since(e)} >= {'lost', 'kept'})
 
     def survivors(self, reckoning, found):
         sent = collections.defaultdict(list)
@@ -92,6 +105,8 @@ class Undone(Episode):
         return [
             ('a cursor of a lost block', page('lost'), lambda c: c.update(got=dict(height=1, events=[]))),
             ('a block that was kept', page('kept'), lambda c: c.update(got=dict(error='invalid_argument'))),
+            ('--roster refuses', event('verified', lambda e: e['code'] and not self.told_since(e)), lambda e: e.update(code=0)),
+            ('takes that of a block', event('verified', lambda e: not e['code']), lambda e: e.update(code=4)),
             ('need not lose', event('undone'), lambda e: e.update(kept=e['top'], resumed=e['top'])),
             ('is gone', event('undone'), lambda e: e.update(kept=0, resumed=0)),
             ('a reader', answer('Ledger/Feed', lambda c: c['got']['events'] and last['t'] < c['began']), lambda c: c['got']['events'].pop()),
@@ -184,7 +199,7 @@ class Shortfall(Episode):
             self.must('P30 P159 while the escrow is short no provider buys, whatever has restarted', 'quote' not in c['got'], c)
         for c in (c for c in self.calls['Watcher/Status'] if c['got']['ready'] and not c['node'].startswith('validator')):
             if self.is_short(c['got']['height']):
-                self.must('P75 and every watcher that is ready has the alarm', c['got']['alarm'], c)
+                self.must('P75 and every watcher that is ready has the alarm, and does not vouch', c['got']['alarm'] and not c['got']['vouches'], c)
             if self.is_whole(c['got']['height']):
                 self.must('P75 and none has it before, or after', not c['got']['alarm'], c)
         for e in self.events['alert']:
@@ -210,6 +225,7 @@ class Shortfall(Episode):
         return [
             ('no provider buys', answer('Provider/Quote', lambda c: self.is_short(c['got']['height'])), lambda c: c['got'].update(quote={})),
             ('has the alarm', watcher(self.is_short), lambda c: c['got'].update(alarm='')),
+            ('does not vouch', watcher(self.is_short), lambda c: c['got'].update(vouches=True)),
             ('none has it', watcher(self.is_whole), lambda c: c['got'].update(alarm='short')),
             ('what is lacking', event('alert', lambda e: self.is_known_short(e['height'])), lambda e: e.update(cents=0)),
             ('endorses nothing', answer('Ledger/Epoch', lambda c: c['ask']['number'] == self.short['epoch']), lambda c: c['got']['epoch'].update(confirmed=self.short['first'] + 2)),

@@ -1,6 +1,6 @@
 """Rules and planted errors that need a record which few runs give."""
-import collections, types, unittest
-import judge
+import base64, collections, types, unittest
+import judge, record
 
 PRUNED = dict(error='out_of_range')
 
@@ -129,6 +129,76 @@ class HoldTest(unittest.TestCase):
             j.constants |= dict(trace_bits=24, block_steps=1 << 21)
             j.epochs[1] |= dict(opened=1, recorded=30, messages=100)
             self.assertEqual(j.may_hold(height, 'pause'), allowed, (guest, allowance, height))
+
+
+def bare(kind, **fields):
+    """A judge that has read no record."""
+    j = kind.__new__(kind)
+    j.tested, (j.broken, j.events, j.calls, j.failed) = collections.Counter(), (collections.defaultdict(list) for _ in range(4))
+    vars(j).update(fields)
+    return j
+
+
+class CursorTest(unittest.TestCase):
+    """A block takes a second. All five replicas are down after block 100, for 3 s unless the test says otherwise."""
+
+    def passes(self, cursor, outage=True, down=3, got=None, **ask):
+        j = bare(judge.Judge, constants=dict(window=100), heard=judge.rising((h + down * (h > 100), h) for h in range(300)))
+        j.events['fault'] = [dict(event='fault', name='power', t=100.5, who=[f'replica{n}' for n in range(1, 6 if outage else 3)])]
+        j.events['mended'] = [dict(event='mended', t=101 + down)]
+        j.failed['Ledger/Feed'] = [dict(call='Ledger/Feed', ask=dict(cursor=cursor, **ask), got=dict(error='invalid_argument') | (self.unplaced() if got is None else got))]
+        j.cursors()
+        return not j.broken
+
+    def unplaced(self, height=100, cursor='150-4294967295-1-0'): return dict(unplaced=dict(height=height, cursor=cursor))
+
+    def test_a_bare_height_may_be_refused_after_an_outage_or_a_block_that_is_10_s_late(self):
+        self.assertTrue(self.passes('150'))
+        self.assertTrue(self.passes('150', outage=False, down=11))
+
+    def test_but_not_before_one_or_without_one(self):
+        self.assertFalse(self.passes('100', got=self.unplaced(cursor='')))
+        self.assertFalse(self.passes('150', outage=False))
+        self.assertFalse(self.passes('60', got=self.unplaced(height=50, cursor='')))
+
+    def test_nor_newest_first_nor_as_undone_nor_with_another_place(self):
+        self.assertFalse(self.passes('150', newest_first=True))
+        self.assertFalse(self.passes('150', got=dict(undone=dict(cursor='0', height=0))))
+        self.assertFalse(self.passes('150', got=self.unplaced(cursor='151-4294967295-1-0')))
+
+    def test_a_cursor_that_names_its_history_is_never_refused(self):
+        self.assertFalse(self.passes('150-4294967295-1-0'))
+        self.assertFalse(self.passes('150-4294967295-1-0', got={}))
+
+    def test_a_page_has_one_cursor(self):
+        for resume, sound in ('5-1-77-0', True), ('5-2-77-0', False), ('5-1-78-0', False):
+            j = bare(judge.Judge, ledger={})
+            j.calls['Ledger/Feed'] = [dict(ask=dict(key='k', cursor='0'), got=dict(cursor='5-1-77-0', resume=resume, events=[], more=False))]
+            j.feeds()
+            self.assertEqual(not j.broken, sound, resume)
+
+    def test_the_details_of_a_refusal_are_read(self):
+        def read(kind, message): return record.about_the_cursor([dict(type='kestrel.v1.' + kind, value=base64.b64encode(message).decode().rstrip('='))])
+        self.assertEqual(read('Unplaced', b'\x0a\x010\x10\xac\x02\x1a\x03301'), dict(unplaced=dict(height=300, cursor='301')))
+        self.assertEqual(read('Undone', b'\x0a\x0312-\x10\x0c'), dict(undone=dict(height=12, cursor='12-')))
+
+
+class VouchTest(unittest.TestCase):
+    def passes(self, node='watcher1', operator=0, **status):
+        j = bare(judge.Judge)
+        j.events['vouched'] = [dict(t=0, epoch=operator, doubt=f'set trust_up_to to {operator}')] * bool(operator)
+        j.calls['Watcher/Status'] = [dict(node=node, t=1, got=dict(vouches=True, doubt='', ready=True, alarm='', checking=False, trusted_epoch=0) | status)]
+        j.vouching()
+        return not j.broken
+
+    def test_a_watcher_vouches_for_what_it_has_checked_or_been_told(self):
+        self.assertTrue(self.passes())
+        self.assertTrue(self.passes(operator=7, trusted_epoch=7))
+        self.assertTrue(self.passes(vouches=False, doubt='it is checking'))
+
+    def test_and_for_nothing_else(self):
+        for wrong in dict(node='validator1'), dict(ready=False), dict(alarm='a lie won'), dict(checking=True), dict(trusted_epoch=1), dict(operator=7, trusted_epoch=8), dict(vouches=False):
+            self.assertFalse(self.passes(**wrong), wrong)
 
 
 if __name__ == '__main__':

@@ -26,6 +26,24 @@ func TestTheJudgeIsStrictWithPrunedOrdersAndOvertakenForecasts(t *testing.T) {
 
 func TestOnlyAHoldWithACauseLengthensANotice(t *testing.T) { python(t, "judge_test.py", "HoldTest") }
 
+func TestOnlyABareHeightFromAfterAnOutageMayBeRefused(t *testing.T) {
+	python(t, "judge_test.py", "CursorTest")
+}
+
+func TestANodeMayVouchOnlyForWhatIsChecked(t *testing.T) { python(t, "judge_test.py", "VouchTest") }
+
+func TestAMendedReplicaIsAskedAgainButMustAnswer(t *testing.T) {
+	python(t, "faults_test.py", "ViewTest")
+}
+
+func TestABackupIsMendedOnlyIfEveryBlockReadsBack(t *testing.T) {
+	python(t, "upkeep_test.py", "MendingTest")
+}
+
+func TestBallastGivesGamesNoMoreThanTheirReserve(t *testing.T) {
+	python(t, "upkeep_test.py", "BallastTest")
+}
+
 func TestAnIncompleteRecordIsNoPass(t *testing.T) { python(t, "check_test.py") }
 
 func python(t *testing.T, file string, classes ...string) {

@@ -30,7 +30,7 @@ def place(cursor):
     return (*map(int, cursor.split('-')), END_OF_BLOCK)[:2]
 
 
-def kind_of(call): return 'by reference' if 'reference' in call['ask'] else 'tally' if 'tally' in call['ask'] else call['call']
+def kind_of(call): return 'by reference' if 'reference' in call['ask'] else 'tally' if 'tally' in call['ask'] else 'from a height' if 'probe' in call['ask'] else call['call']
 
 
 def read_record(run):

@@ -1,8 +1,9 @@
 """Themes for what an operator meets over a chain's life: a rush, a busy port, a rolling restart, disks that fill, a backup that rots, another release, and defenders."""
-import base64, contextlib, glob, hashlib, http.client, json, os, pathlib, re, signal, subprocess, threading, time
+import base64, contextlib, glob, hashlib, http.client, json, os, pathlib, re, signal, struct, subprocess, threading, time
 from cluster import sh
 from faults import WINDOW, until
 from gateway import Gateway
+from losses import FILE_BLOCKS
 from sign import Key, Order, sha, u32, u64
 from users import begin, spawn
 
@@ -10,7 +11,27 @@ from users import begin, spawn
 def digests(directory): return {str(p): hashlib.sha256(p.read_bytes()).hexdigest() for p in pathlib.Path(directory).rglob('*') if p.is_file()}
 
 
+SLOTS = struct.Struct('<QQQI32s')  # A file of blocks begins with one for each: its term, its index, where it lies, its length, and a digest.
+
+
+def places_in(file):
+    """Where each block of a file lies. A block that is mended is written anew at the file's end, and its slot then points there."""
+    return [range(start, start + length) for _, _, start, length, _ in SLOTS.iter_unpack(file[:FILE_BLOCKS * SLOTS.size])]
+
+
+def keeps_every_block(before, after):
+    """Whether each block of a file reads back from a later copy as it was."""
+    return all(before[a.start:a.stop] == after[b.start:b.stop] for a, b in zip(places_in(before), places_in(after), strict=True) if a)
+
+
+def ballast_for(free, left, ballast, least):
+    """The ballast that leaves a disk `left` bytes, though never less ballast than `least`. It has `free` bytes beside its present ballast."""
+    return max(least, ballast + free - left)
+
+
 class Upkeep:
+    squeezes = ()  # Only the newest moves its ballast.
+
     def new_account(self, cents):
         key, u = Key(), self.users
         while not u.deliver(u.order(u.treasury, 'pay', key.address, cents)):
@@ -84,14 +105,27 @@ class Upkeep:
         u.repeat('reading', 2, u.ask, 'Ledger/Account', {'key': to})
 
     def nearly_full(self, _, room):
-        """Leaves each replica a hundredth of its disk less than the reserve that it states, or else only a forty-fifth of the disk."""
+        """Leaves each replica a hundredth of its disk less than the reserve that it states, or else just less than the part of that which is for games.
+        The rest is a fortieth of the disk, which one step of the log can use up. So the room for free withdrawals is held steady.
+        Games get no such help: the ballast only takes what a replica frees, and gives back no more than that."""
+        def steady():
+            for node in self.c.replicas if self.squeezes[-1] == room else []:
+                free, size = node.disk.free(), os.path.getsize(paths[node])
+                fewest[node.name] = min(fewest[node.name], free)
+                node.disk.resize(paths[node], ballast_for(free, left[node], size, least[node]))
+            time.sleep(0.02)
+        paths, left, least, fewest = {n: f'{n.disk.path}/ballast-{room}' for n in self.c.replicas}, {}, {}, {}
+        self.squeezes += room,
+        time.sleep(0.1)  # for the last step of the squeeze before
         for node in self.c.replicas:
-            s = os.statvfs(node.disk.path)
-            left = s.f_blocks * s.f_frsize // 45 if room == 'games' else self.reserve(node) - s.f_blocks * s.f_frsize // 100
-            sh(f'fallocate -l {s.f_bavail * s.f_frsize - left} "{node.disk.path}/ballast-{room}"')
-        yield
-        for node in self.c.replicas:
-            os.remove(f'{node.disk.path}/ballast-{room}')
+            size = node.disk.size()
+            left[node] = fewest[node.name] = self.reserve(node) - (size // 40 + size // 360 if room == 'games' else size // 100)
+            node.disk.resize(paths[node], ballast := node.disk.free() - left[node])
+            least[node] = ballast * (room == 'games')
+        yield from self.meanwhile(steady)
+        self.record.event('squeezed', room=room, left={n.name: left[n] for n in left}, fewest=fewest)
+        for path in paths.values():
+            os.remove(path)
 
     def reserve(self, node):
         with contextlib.closing(http.client.HTTPSConnection(node.host, node.port, timeout=8, context=self.record.tls)) as c:
@@ -123,10 +157,11 @@ class Upkeep:
             path = pathlib.Path(min(glob.glob(to + '/archive/blocks/*.blocks')))
             sound = path.read_bytes()
             at = self.rng.randrange(len(sound) // 4, len(sound) // 2)
+            at = min(place.start if at < place.start else at for place in places_in(sound) if place and at < place.stop)  # No slot points to a copy that has rotted before.
             with open(path, 'r+b') as f:
                 os.pwrite(f.fileno(), bytes([sound[at] ^ 1]), at)
             said.append(back_up(*flags))
-            mended.append(sound[at - 32:at + 32] in path.read_bytes())
+            mended.append(keeps_every_block(sound, path.read_bytes()))
         self.record.event('backups', said=said, mended=mended)
         yield
         self.hold('lose_all', self.c.replicas, 0, self.c.replicas, node, to)

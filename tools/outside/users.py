@@ -367,7 +367,8 @@ class Users(Client):
             self.record.event('shown', began=began, id=o and o.id, said=said)
 
     def read_feeds(self, method, nodes, cursors):
-        """Takes each page of each feed from another node. It goes on from either cursor of a page, and past a gap from that of the status or, before any restore or outage, its height."""
+        """Takes each page of each feed from another node. It goes on from either cursor of a page, and past a gap from that of the status or from its height.
+        If that height is refused, it takes the cursor that the refusal names."""
         for key, (cursor, failed) in cursors.items():
             node = random.choice(nodes)
             a = self.call(node, method, {'key': key, 'cursor': cursor, 'limit': random.choice([2, 20, 100])})
@@ -375,9 +376,16 @@ class Users(Client):
                 cursors[key] = a[random.choice(['cursor', 'resume'])], set()
             elif a['error'] in ('data_loss', 'out_of_range') and len(failed | {node}) == len(nodes):
                 cursor = self.status['cursor']
-                cursors[key] = random.choice([cursor, cursor.split('-')[0]]) if cursor.endswith('-0') else cursor, set()
+                cursors[key] = random.choice([cursor, cursor.split('-')[0]]), set()
+            elif a.get('unplaced', {}).get('cursor'):
+                cursors[key] = a['unplaced']['cursor'], set()
             elif a['error'] in ('data_loss', 'out_of_range'):
                 failed.add(node)
+
+    def read_from_a_height(self):
+        """Begins a feed at a bare height, which must be taken unless a majority has been down before it."""
+        node, height = random.choice(self.c.replicas + self.c.executors), random.randint(max(1, self.height - 100), self.height)
+        self.call(node, 'Ledger/Feed' if node.kind == 'replica' else 'Watcher/Feed', {'key': self.people[0].address, 'cursor': str(height), 'limit': 1}, probe=True)
 
     def read_history(self):
         """Takes a few pages of a feed newest first, from now or from any old block, each from another node. Then it asks a replica for the next withdrawals before some old one."""
@@ -403,19 +411,20 @@ class Users(Client):
         amount, since = next(amounts), self.height
         command = ['pay', self.sinks['command'].address, f'{amount / 100:.2f}', '--key', 'command.key', '--yes']
         while True:
-            p = begin(*command)
+            began, p = self.record.now(), begin(*command)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 p.wait(random.choice([random.uniform(0.02, 0.6)] * 3 + [20]))
             p.kill()
             said = p.communicate()[0]
             if result := 'saved' if 'Saved in block' in said else outcome(said, p.returncode):
-                return self.record.event('client', name='command', amount=amount, result=result, since=since)
+                return self.record.event('client', name='command', amount=amount, result=result, since=since, **dict(made_by=began) if p.returncode == 0 else {})
 
     def pay_by_script(self, amounts):
         """Stops a transfer as `timeout` does, or gives up on it while it lives, and runs it again until a try succeeds.
         The tries that are given up on have a watcher that is down, so none is stopped in the instant in which it ends by itself."""
-        amount, tries, since = next(amounts), [], self.height
+        amount, tries, starts, since = next(amounts), [], [], self.height
         def attempt(watcher):
+            starts.append(self.record.now())
             tries.append(begin('transfer', self.sinks['script'].address, f'{amount / 100:.2f}', '--key', 'script.key', '--yes', '--timeout=15s', '--watchers', watcher))
             return tries[-1]
         how, said = random.choices(['SIGTERM', 'SIGTERM', 'SIGINT', 'SIGHUP', 'SIGKILL', 'lives', 'lives'], k=random.randint(1, 3)), ''
@@ -439,7 +448,8 @@ class Users(Client):
             p.terminate()
             p.wait()
             p.stdout.close()
-        self.record.event('client', name='script', amount=amount, result=result, since=since, how=how, codes=[p.returncode for p in tries], said=said[-300:])
+        self.record.event('client', name='script', amount=amount, result=result, since=since, how=how, codes=[p.returncode for p in tries], said=said[-300:],
+                          **{'made_by': t for t, p in zip(starts, tries) if p.returncode == 0})
 
     def pay_by_reference(self, amounts, name='reference', key=lambda: 'reference.key'):
         """A caller that never hears: it repeats a named payment after kills, beside itself, after a success, and long afterwards."""
@@ -567,6 +577,7 @@ class Users(Client):
         self.repeat('reading', 0.5, self.look_again, [0])
         self.repeat('reading', 2, self.read_status)
         self.repeat('reading', 0.3, self.read_history)
+        self.repeat('reading', 1, self.read_from_a_height)
         for method, nodes, keys in ('Ledger/Feed', self.c.replicas, self.modelled + list(self.sinks.values())), ('Watcher/Feed', self.c.executors, self.people + self.customers):
             for key in keys:
                 self.repeat('reading', 1, self.read_feeds, method, nodes, {key.address: ('0', set())})
