@@ -884,7 +884,7 @@ DOCTORINGS = [
     ('P74', answer('Watcher/Feed', lambda c: 'newest_first' not in c['ask'] and c['got']['events']), lambda c: add(c['got']['events'][0], 'sent', 1)),
     ('P75', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c)['payout'], 'amount', -1)),
     ('P75', answer('Watcher/Status', lambda c: c['node'] == 'validator1'), lambda c: c['got'].update(vouches=True)),
-    ('P75', answer('Watcher/Status', lambda c: c['node'] == 'watcher1' and c['got']['vouches']), lambda c: c['got'].update(trusted_epoch=10**6)),
+    ('P75', answer('Watcher/Status', lambda c: c['node'] == 'watcher1' and c['got'].get('vouches')), lambda c: c['got'].update(trusted_epoch=10**6)),
     ('P76', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(overdue=True, delayed=True)),
     ('P76', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c), 'closed', 1)),
     ('likely', event('end'), lambda _: move_forecasts(-2 * LIKELY_BLOCKS - 1)),
