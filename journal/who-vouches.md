@@ -59,7 +59,8 @@ Keeping blocks for watchers must never fill a disk. So it is given up while the 
 A chain that `fb3032d8` has pruned has no such state, prunes as before, and has one at its floor a retention after the upgrade.
 
 A watcher that cannot go on from its own state takes the newest old state that its log of ends shows it had passed, which costs no trust (2253). Otherwise it takes the oldest, and says so (2667). Damaged verdicts are worked out again from there too.
-That replaced the two spare checkpoints. We first thought that it replaced them wholly, but they also covered a lost checkpoint (bug 2646). A copy of the checkpoint's head, of 90 bytes, does that now.
+On real processes, a chain that `fb3032d8` had pruned, with a retention of 20 s, had a state at its floor 55 s after the upgrade. In other runs a wiped watcher found a lost deposit in the kept blocks, and a provider whose checkpoint a restore had undone took nothing on trust.
+The old states replaced the two spare checkpoints. We first thought that they did so wholly, but the spares also covered a lost checkpoint (bug 2646). A copy of the checkpoint's head, of 90 bytes, does that now.
 Each replica also states its first whole epoch. A watcher used to infer that from feeds, and then try the epoch again in case the keeper had come back between the two (2801). Both are gone.
 
 ## A validator's alarm
