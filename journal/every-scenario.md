@@ -38,3 +38,17 @@ I played six at once on 16 cores, which was a mistake. Each drill keeps the last
 - **Failed, and not played again:** bank-run, mob, storm-steady and worst-steady.
 
 A regression is not ruled out for those six. exodus and guard have no result.
+
+## At `fb3032d8`, each on cores of its own
+
+The three that had failed on crowded cores were played once more, on 14 cores each, with their files unchanged. Builds and tests ran on the machine's other cores, and shared its disk.
+
+| scenario | outcome | longest wait, blocks | best lie, of 300 ticks | longest gap, ms | p99 to be saved, ms |
+|---|---|---|---|---|---|
+| `bank-run` | passed | 313 | 90 | 2,043 | 2,030 |
+| `worst-steady` | passed | 536 | 211 | 2,048 | 1,983 |
+| `storm-steady` | **failed** its longest gap, whose limit is 3,500 | 537 | 211 | 5,094 | 2,447 |
+
+`storm-steady` kept every promise and every other limit. Only four of its 602 gaps were over 2.3 s, and all lay within 11 s, from block 370 to 375.
+At the first, four replicas logged within 54 ms of each other that a sync of their log had not returned, and all four had their answer 0.6 s later. Two more such lines followed.
+So the one disk under all five stalled, while other work was writing gigabytes of build cache to it. Cores of its own are not enough: a timed drill needs a quiet disk too.
