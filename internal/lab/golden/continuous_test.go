@@ -17,6 +17,19 @@ func (r *running) cursor(name string) string {
 	return strings.TrimSpace(string(text))
 }
 
+// converted is the upgrade step for a zero-padded cursor from after an outage: its refusal names the one to use.
+func (r *running) converted(cursor string) string {
+	if !strings.HasPrefix(cursor, "0") {
+		return cursor
+	}
+	said, _ := r.command("feed", r.Payroll.String(), "--after", cursor)
+	_, advice, found := strings.Cut(said, "use the cursor ")
+	if !found {
+		r.t.Fatalf("a padded cursor from after an outage gives:\n%s", said)
+	}
+	return strings.Fields(advice)[0]
+}
+
 // goOn has today's program finish a continuous chain's dispute and its notice, and use all that its user has stored.
 func goOn(t *testing.T, s Stored) *running {
 	r := open(t, s, program(t))
@@ -105,7 +118,7 @@ func expectStateAndCursors(t *testing.T, s Stored) {
 		t.Errorf("selling tokens that the last version sold gives:\n%s", said)
 	}
 	for _, from := range []string{"replica", "watcher"} {
-		events := r.run("feed", r.Payroll.String(), "--csv", "--after", r.cursor(from))
+		events := r.run("feed", r.Payroll.String(), "--csv", "--after", r.converted(r.cursor(from)))
 		if !strings.Contains(events, ",11.00,") || !strings.Contains(events, ",12.00,") || strings.Contains(events, ",1.00,") {
 			t.Errorf("after the %s's stored cursor, the feed has:\n%s", from, events)
 		}

@@ -66,7 +66,7 @@ func open(t *testing.T, s Stored, program string) *running {
 			return []byte(moved[string(addr)])
 		}), 0))
 	}
-	r := &running{Stored: s, t: t, program: program, moving: []string{"cursor", "resume"}}
+	r := &running{Stored: s, t: t, program: program, moving: []string{"cursor", "resume", "stretches"}}
 	r.Cluster, err = cluster.Open(s.Path("cluster"))
 	must(t, err)
 	for _, d := range r.Daemons() {
