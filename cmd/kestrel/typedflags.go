@@ -84,13 +84,25 @@ func (*commands) BeforeReset(typed *kong.Context) error {
 			continue
 		}
 		before := typed.Path[i-1].Remainder() // The first step is the program's name.
-		words := strings.Join(before[:max(0, len(before)-len(step.Remainder()))], "=")
-		if earlier, again := first[step.Flag]; again && earlier != words {
+		value := typedValue(step.Flag, before[:max(0, len(before)-len(step.Remainder()))])
+		if earlier, again := first[step.Flag]; again && earlier != value {
 			return fmt.Errorf("--%s is given twice, and takes one value; leave one out", step.Flag.Name)
 		}
-		first[step.Flag] = words
+		first[step.Flag] = value
 	}
 	return nil
+}
+
+// typedValue is what the words of one use of a flag give it, whether they have its short name or its long one.
+func typedValue(flag *kong.Flag, words []string) string {
+	name, value, found := strings.Cut(strings.Join(words, "="), "=")
+	if !found {
+		value = "true"
+	}
+	if name == "--no-"+flag.Name {
+		return "not " + value
+	}
+	return value
 }
 
 // collects reports whether each use of a flag adds to its value. The bytes of a file or a text are one value.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
 
 // Row is one payment of a file.
@@ -53,8 +52,8 @@ var errNoColumns = errors.New("no row names the columns reference, to and amount
 // ReadPayouts reads every row of a file, or none. Whatever could be read in two ways is one of the Problems.
 // So is a column that it does not know, unless that is among the ignored.
 func ReadPayouts(file []byte, ignored ...string) ([]Row, error) {
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Decode(file)))
-	for _, separator := range ",;\t|" {
+	text := decode(file)
+	for _, separator := range separators {
 		if l, records, found := findLayout(text, separator); found {
 			err := cmp.Or(checkTitle(text, l.header.line), checkQuoted(append(records, l.header), separator), l.checkColumns(records, ignored))
 			if err != nil {

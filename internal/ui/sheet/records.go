@@ -6,7 +6,15 @@ import (
 	"io"
 	"strings"
 	"unicode"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
+
+const separators = ",;\t|"
+
+func decode(file []byte) string {
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Decode(file)))
+}
 
 // record is one row's text. If err is set, only line is too.
 type record struct {

@@ -51,7 +51,9 @@ type RowResult struct {
 
 	recorded      outcome // what the record had before this run, or zero
 	reported      outcome // what the earlier report had, or zero
+	changed       bool    // That report has another amount or tag for it.
 	paidOtherwise bool    // That report calls it saved, and this key has no such payment.
+	onlyReported  bool    // That report has an id for it which is stored nowhere else.
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
@@ -72,6 +74,7 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, report []byte, un
 	}
 	rec, unreadable := w.readRecord(id, all)
 	if err = cmp.Or(err, unreadable, w.checkTags(all)); err != nil {
+		markOnlyReported(all, false)
 		return all, sentNothing(err)
 	}
 	err = w.payRows(ctx, status, all, untilFinal)
@@ -80,7 +83,9 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, report []byte, un
 			r.take(client.PayoutResult{}, rowUnknown)
 		}
 	}
-	return all, errors.Join(err, w.addToRecord(rec, all))
+	unrecorded := w.addToRecord(rec, all)
+	markOnlyReported(all, unrecorded == nil)
+	return all, errors.Join(err, unrecorded)
 }
 
 // checkTags also blanks a tag that is the secret key, since the report would show it.

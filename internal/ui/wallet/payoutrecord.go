@@ -122,7 +122,20 @@ func (w *Wallet) addToRecord(rec record, rows []*RowResult) error {
 func (r *RowResult) outcome() outcome { return outcome{r.Result, r.ID, r.Height, r.Why} }
 
 // earlier is what was known of a row before this run.
-func (r *RowResult) earlier() outcome { return cmp.Or(r.recorded, r.reported) }
+func (r *RowResult) earlier() outcome {
+	if r.changed {
+		return r.recorded
+	}
+	return cmp.Or(r.recorded, r.reported)
+}
+
+// markOnlyReported finds the ids that would be lost if the report were rewritten and cut short. An earlier release or another
+// machine has left them there. They are safe once the ledger has spoken of their rows, and this run has recorded that.
+func markOnlyReported(rows []*RowResult, recorded bool) {
+	for _, r := range rows {
+		r.onlyReported = r.paidOtherwise || r.reported.ID != "" && r.recorded.ID == "" && (!r.asked || !recorded)
+	}
+}
 
 // heedReport stops the rows that the earlier report calls saved, and that this key has not paid. A reference belongs to
 // one key and one chain, so the ledger would pay them again. Only a payment of this key that a restore has lost is due.

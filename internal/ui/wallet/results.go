@@ -2,9 +2,6 @@ package wallet
 
 import (
 	"bytes"
-	"encoding/csv"
-	"errors"
-	"io"
 	"strconv"
 
 	"github.com/kestrel-bridge/kestrel/client"
@@ -26,6 +23,8 @@ const (
 	columns
 )
 
+var header = [columns]string{"row", "reference", "to", "amount", "result", "id", "height", "why", "tag"}
+
 func (r *RowResult) cells(o outcome) []string {
 	cells := [columns]string{
 		columnRow: strconv.Itoa(r.Row), columnReference: r.Reference, columnTo: r.To.String(), columnAmount: receipt.Dollars(r.Amount),
@@ -37,12 +36,12 @@ func (r *RowResult) cells(o outcome) []string {
 	return cells[:]
 }
 
-// Report is a CSV file of every row's result. It is nil if the earlier report must stay, since that alone shows who paid.
+// Report is a CSV file of every row's result. It is nil if the earlier report must stay, since that alone has some payment's id.
 func Report(all []*RowResult) []byte {
 	var file bytes.Buffer
-	_ = sheet.Write(&file, "row", "reference", "to", "amount", "result", "id", "height", "why", "tag") // A buffer takes it.
+	_ = sheet.Write(&file, header[:]...) // A buffer takes it.
 	for _, r := range all {
-		if r.paidOtherwise {
+		if r.onlyReported {
 			return nil
 		}
 		_ = sheet.Write(&file, r.cells(r.known())...)
@@ -78,29 +77,18 @@ func (r *RowResult) known() outcome {
 	return now
 }
 
-// readReport gives each row what the whole lines of an earlier report say of the same payment, if that was saved.
+// readReport gives each row what an earlier report says of a saved payment with its reference and its recipient.
 func readReport(file []byte, rows []*RowResult) {
-	payment := func(cells []string) [4]string {
-		return [4]string{client.Spellings(cells[columnReference])[0], cells[columnTo], cells[columnAmount], cells[columnTag]}
-	}
-	byPayment := make(map[[4]string]*RowResult, len(rows))
+	type payee struct{ reference, to string }
+	byPayee := make(map[payee]*RowResult, len(rows))
 	for _, r := range rows {
-		cells := r.cells(outcome{})
-		cells[columnReference] = sheet.AsText(r.Reference)
-		byPayment[payment(cells)] = r
+		byPayee[payee{client.Spellings(sheet.AsText(r.Reference))[0], r.To.String()}] = r
 	}
-	reader := csv.NewReader(bytes.NewReader(file))
-	reader.FieldsPerRecord = columns
-	for {
-		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return
-		} else if err != nil || cells[columnID] == "" {
-			continue
-		}
-		if r := byPayment[payment(cells)]; r != nil {
+	for _, cells := range sheet.Reread(file, header[:]...) {
+		if r := byPayee[payee{client.Spellings(cells[columnReference])[0], cells[columnTo]}]; r != nil && cells[columnID] != "" {
 			height, _ := strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
 			r.reported = outcome{cells[columnResult], cells[columnID], height, cells[columnWhy]}
+			r.changed = !sheet.IsAmount(cells[columnAmount], r.Amount) || cells[columnTag] != string(r.Tag)
 		}
 	}
 }

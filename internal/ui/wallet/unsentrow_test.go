@@ -60,8 +60,8 @@ func TestARunThatCannotReadItsOrdersCallsNoPaidRowUnsent(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "5-unreadable") {
 			t.Fatalf("it ends with %v", err)
 		}
-		if now := string(Report(results)); !strings.Contains(now, "its-id") {
-			t.Errorf("the row is paid, and the file says:\n%s", now)
+		if now := Report(results); now != nil {
+			t.Errorf("the row is paid, and the file that says so gives way to:\n%s", now)
 		}
 	})
 }
