@@ -57,7 +57,7 @@ func TestACouncilProposesSignsOfflineAnnouncesAndCancels(t *testing.T) {
 
 func TestAReplicaThatIsTooOldForAnAmendmentStopsAndRejoinsOnceUpgraded(t *testing.T) {
 	needs.Time(t)
-	later := buildRelease(t, []format{{"../chain/edition.go", `KnownRules = `}})
+	later := buildRelease(t, nextEdition)
 	r := &rollout{terminal: startChain(t)}
 	old := r.chain.Replicas[0]
 	present := old.Program

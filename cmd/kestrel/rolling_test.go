@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -19,10 +18,14 @@ import (
 func TestUpgradeOfEachNodeDuringADisputeKeepsEveryPromise(t *testing.T) {
 	needs.Time(t)
 	needs.RealClock(t)
-	last := needs.Release(t, needs.LastRelease)
 	present, err := os.Executable()
 	must(t, err)
-	cmd := exec.CommandContext(t.Context(), last, "drill", "../../scenarios/roll.toml", "--roll-to", present, "--out", t.TempDir(), "--json")
+	rollDuringADispute(t, needs.Release(t, needs.LastRelease), present)
+}
+
+// rollDuringADispute has one program play a drill, in which each of its nodes moves to another.
+func rollDuringADispute(t *testing.T, from, to string) {
+	cmd := exec.CommandContext(t.Context(), from, "drill", "../../scenarios/roll.toml", "--roll-to", to, "--out", t.TempDir(), "--json")
 	cmd.Stderr = t.Output()
 	text, err := cmd.Output()
 	must(t, err)
@@ -31,37 +34,9 @@ func TestUpgradeOfEachNodeDuringADisputeKeepsEveryPromise(t *testing.T) {
 	t.Logf("the longest gap between blocks was %d ms", report.BlockGapMaxMs)
 }
 
-// format is where the source gives a version: a file, and a pattern for all that comes just before the number.
-type format struct{ file, before string }
-
-// buildRelease builds this program with some of its versions raised by one. It stands for a release that is yet to come.
-func buildRelease(t *testing.T, formats []format) (program string) {
-	dir, replace := t.TempDir(), map[string]string{}
-	for i, f := range formats {
-		path, err := filepath.Abs(filepath.Join("../../internal", f.file))
-		must(t, err)
-		source, err := os.ReadFile(path)
-		must(t, err)
-		pattern := regexp.MustCompile(`(` + f.before + `)(\d+)`)
-		if !pattern.Match(source) {
-			t.Fatalf("%s has no version after %s", f.file, f.before)
-		}
-		replace[path] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		must(t, os.WriteFile(replace[path], pattern.ReplaceAll(source, []byte("$1 1 + $2")), 0o644))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
-	program = filepath.Join(dir, "kestrel")
-	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, ".").CombinedOutput(); err != nil {
-		t.Fatalf("building a release: %v\n%s", err, out)
-	}
-	return program
-}
-
 func TestAValidatorAndAWatcherThatAreTooOldSaySoAndWaitForTheirUpgrade(t *testing.T) {
 	needs.Time(t)
-	later := buildRelease(t, []format{{"../chain/edition.go", `KnownRules = `}})
+	later := buildRelease(t, nextEdition)
 	r := &rollout{terminal: startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 100 })}
 	r.oneAtATime(later)
 	r.expectAllPaid()
@@ -71,8 +46,13 @@ func TestAValidatorAndAWatcherThatAreTooOldSaySoAndWaitForTheirUpgrade(t *testin
 		r.run(fmt.Sprintf("until grep -q 'knows rules %d' %s; do sleep 0.1; done", chain.KnownRules+1, d.Log))
 	}
 
+	watched := r.env
+	r.env = append(slices.Clip(watched), "KESTREL_WATCHERS=")
 	r.expectAllPaid() // This closes the last epoch of the old rules.
-	r.withdraw()
+	r.env = watched
+	// The watcher cannot judge a move under the new rules, and the command says so.
+	r.exits(4, "kestrel withdraw 1 --reference unjudged", fmt.Sprint("knows rules ", chain.KnownRules+1))
+	r.saved = append(r.saved, r.run("kestrel status --reference unjudged --watchers= --json | jq -r .id"))
 	r.run(`field() { kestrel status --json | jq -r .$1; }
 		since=$(field amendments.since)
 		until (($(field open_epoch) > since)); do sleep 0.1; done
