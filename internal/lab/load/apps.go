@@ -70,8 +70,8 @@ func (a *author) priceCall(r *request) {
 	if a.random.IntN(4) == 0 && p.unsure > 0 {
 		words = []uint64{2, 2, 0}
 	}
-	if p.fees == 0 && m.Allowance == a.CallFuel {
-		m.Allowance = max(m.Allowance, usualFuel) // A user's first call may need new cells.
+	if p.fees == 0 && m.Allowance > abi.CallFuel { // A user's first call may need new cells.
+		m.Allowance = max(m.Allowance, uint32(min(usualFuel, a.limits.BlockSteps)))
 	}
 	p.fees, p.balance, p.unsure = p.fees+cost, p.balance-m.Limit, p.unsure+m.Limit
 	if m.Allowance > abi.CallFuel {

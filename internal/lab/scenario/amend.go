@@ -45,6 +45,9 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 		if err := a.Constants.MayFollow(old); err != nil {
 			return d.errorf(member(table, "set"), "%v", err)
 		}
+		if a.Guest != "" && old.Kernel() {
+			return d.errorf(member(table, "guest"), "cannot follow the kernel, which a scenario with applications has")
+		}
 		if err := a.readGuest(dir); err != nil {
 			return d.errorf(member(table, "guest"), "%v", err)
 		}
