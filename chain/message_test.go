@@ -1,7 +1,11 @@
 package chain_test
 
 import (
+	"io/fs"
 	"math"
+	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -27,6 +31,28 @@ func TestOnlyAMessageThatSpendsHasADebit(t *testing.T) {
 		m := chain.Message{Kind: c.kind, From: from, To: to, Amount: amount}
 		if m.NamesAccounts() != c.named || m.Payer() != c.payer || m.MaxDebit() != c.debit {
 			t.Errorf("%s: names accounts %t, and takes up to %d from %d", c.name, m.NamesAccounts(), m.MaxDebit(), m.Payer())
+		}
+	}
+}
+
+// A kind's upper bits hold a length or an application, so a comparison of the whole would let the kernel's messages slip past.
+// Guests and their models are left out, since they must also tell malformed kinds apart.
+func TestNoCodeComparesAMessagesWholeKind(t *testing.T) {
+	comparison := regexp.MustCompile(`\.Kind [=!]= abi\.\w+`)
+	for _, dir := range []string{"api", "chain", "client", "cmd", "internal", "receipt"} {
+		files := os.DirFS("../" + dir)
+		err := fs.WalkDir(files, ".", func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+				return err
+			}
+			source, err := fs.ReadFile(files, path)
+			if found := comparison.Find(source); found != nil {
+				t.Errorf("%s/%s has %q; use Message.Type", dir, path, found)
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
 	}
 }

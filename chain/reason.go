@@ -99,7 +99,7 @@ var reasons = []reasonText{
 	ReferenceForgotten: {"reference_forgotten", "the ledger's memory does not reach another try of this payment, which may have been made"},
 	UnknownBlock:       {"unknown_block", "the move was signed after a block that this chain does not have, as before a restore"},
 	NotFree:            {"not_free", "the move was signed as free, and would cost a fee"},
-	NotEnabled:         {"not_enabled", "until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account; a custom guest that was not approved for data gets it only once it is installed again with --call-data, and one that takes data for a call gets none"},
+	NotEnabled:         {"not_enabled", "under the kernel, a call must name an application; until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account; a custom guest that was not approved for data gets it only once it is installed again with --call-data, and one that takes data for a call gets none"},
 
 	WrongSerial:  {"wrong_serial", "the amendment is not the next one; it has been announced already, or another has"},
 	NoQuorum:     {"no_quorum", "the amendment lacks a quorum of the council, or has a signature that is not a member's"},
@@ -113,7 +113,7 @@ var reasons = []reasonText{
 	RepairDue:   {"repair_due", "a new guest comes with the next close, and until then the old one could pay this top-up to a thief; send it again once the open epoch is due, and if that is empty, send one withdrawal first"},
 
 	NoKernel:           {"no_kernel", "this chain's guest is not the kernel, so it has no applications to deploy or to name"},
-	UnknownApplication: {"unknown_application", "the move names no application that is deployed on this chain, as every call to the kernel must"},
+	UnknownApplication: {"unknown_application", "no application with that id is deployed on this chain"},
 	HeapFull:           {"heap_full", "the kernel has fewer cells left than the move would buy"},
 	RoomTooDear:        {"room_too_dear", "the cells cost more than the move allows; send it again with a higher limit"},
 }

@@ -78,6 +78,7 @@ Each is one run, with 1,000 accounts. We did not find out why 144 swaps failed, 
 - **An image could have 128 KiB.** The design said so, and the envelope's limit is 4 MiB. But the public port takes 96 KiB a request, which in JSON is 72 KiB of envelope. Raising that would weaken the defence against floods, so an image has 64 KiB.
 - **Only the ledger asked whether terms may follow themselves.** That was the way to say "are these valid?", and the first kernel's cannot, since they clear memory. We fixed the snapshot's reader, and missed the validator.
   It then never claimed an epoch after the move, while a chain that was founded with the kernel worked. Only the test on a golden chain showed it. Terms now have `Validate`.
+- **A call with no application could get a new reason.** Those who send such calls are the last release's clients, which cannot read a new one, and would retry for ever. It gets `not_enabled`.
 - **A watcher would pass the new verdicts through.** They were clamped to `invalid`. The checker found that in the first drill.
 
 ## Moving a chain

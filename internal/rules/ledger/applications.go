@@ -59,6 +59,8 @@ func checkKernelMove(v view, t *terms, move chain.Move) chain.Reason {
 	switch {
 	case !c.Kernel():
 		return chain.NoKernel
+	case isCall && call.App.IsZero():
+		return chain.NotEnabled // The clients that send such calls know this reason, and may not know the next.
 	case !deployed && move.Kind() != chain.KindDeploy:
 		return chain.UnknownApplication
 	case chain.CheckFields(move) != nil, isCall && uint64(call.Allowance) < call.LeastAllowance():

@@ -79,7 +79,7 @@ func TestBadMovesToTheKernelAreRefused(t *testing.T) {
 		want chain.Reason
 		move chain.Move
 	}{
-		{chain.UnknownApplication, chain.Call{Allowance: 9000}},
+		{chain.NotEnabled, chain.Call{Allowance: 9000}},
 		{chain.UnknownApplication, chain.Call{App: chain.AppID{1}, Allowance: 9000}},
 		{chain.UnknownApplication, chain.BuyRoom{Room: chain.Room{Cells: 1, MaxFee: 1}}},
 		{chain.Malformed, chain.Call{App: app, Allowance: abi.CallFuel - 1}},

@@ -89,7 +89,7 @@ func tryDepositAfter(live *machine.Live, epoch uint64, first chain.Message) erro
 	type gain struct{ amount, gained uint64 }
 	var gains []gain
 	for _, m := range []chain.Message{first, basic(abi.Deposit, 0, 1, 100_00)} {
-		if m.Kind != abi.Deposit {
+		if m.Type() != abi.Deposit {
 			live.Append(m.Chunk())
 			live.Run(trace.Steps(trialBits))
 			continue
@@ -120,7 +120,7 @@ func tryEpoch(live *machine.Live, program trace.Program, epoch uint64, attempts 
 	var withdrawals []attempt
 	var deposits uint32
 	for i, a := range attempts {
-		if a.Kind == abi.Deposit && program.Contract == abi.RefundContract {
+		if a.Type() == abi.Deposit && program.Contract == abi.RefundContract {
 			a.Seed = epoch
 		}
 		live.Append(a.Chunk())
@@ -133,7 +133,7 @@ func tryEpoch(live *machine.Live, program trace.Program, epoch uint64, attempts 
 		if err := runGuest(live, program); err != nil {
 			return fmt.Errorf("given %s, %w", a.what, err)
 		}
-		if a.Kind == abi.Withdraw {
+		if a.Type() == abi.Withdraw {
 			withdrawals = append(withdrawals, a)
 		}
 		if live.Ended() {
