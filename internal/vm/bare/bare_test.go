@@ -121,7 +121,7 @@ func TestTheTrialRefusesAGuestThatCouldHaveADepositRefundedAndCredited(t *testin
 	)
 	for want, file := range map[string][]byte{
 		"before it had written the record": program(declare, inboxToT0, balancesToT1, loadAmount, creditAccount, ebreak),
-		"declares contract 2":              program(declare+1<<20, ebreak),
+		"declares contract 3":              program(declare+2<<20, ebreak),
 	} {
 		if err := TryGuest(file); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
