@@ -131,7 +131,7 @@ func TestAFastWithdrawalGoesTheFreeWayOnlyWhenAskedAndUnderTheSameID(t *testing.
 	out, complaint, _ := term.try(baited)
 	term.expect(baited, complaint, []string{"no provider bought it", "provider_dry", "without --fast"})
 	id := anID.FindString(out)
-	term.fail(typed("y n", baited), "the free way instead", "you did not agree", " may yet be made, up to block")
+	term.fail(typed("y n", baited), "the free way instead", "you did not agree", "Order "+id+", or that of a rerun in its place, may yet be made, up to block")
 	term.fail("kestrel status "+id, "no block up to")
 	term.run(typed("y y", baited), "the free way instead", "not a fast withdrawal", "sent again with the same reference")
 	term.run("kestrel withdraw 7 --fast --providers "+bait.URL+",$KESTREL_PROVIDERS", "At least $6.92 will arrive", "$6.92 has arrived")

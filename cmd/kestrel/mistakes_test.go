@@ -187,3 +187,11 @@ func TestAProgramThatCannotRunIsAnError(t *testing.T) {
 	term.fail(kestrel+" machine run compressed", "faulted after 0 steps", "needs the C extension")
 	term.fail(kestrel+" machine run compressed --json", `"fault":`)
 }
+
+// A rerun draws a new id. Its owner must not be told to watch that alone, since the first order can still be saved.
+func TestARerunThatStopsNamesTheOrderThatMayYetBeMade(t *testing.T) { // bug 3103
+	term := startChain(t)
+	_, pay := term.shop()
+	id := term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
+	term.fail(typed("n", pay), "sent nothing", "Order "+id)
+}
