@@ -65,7 +65,7 @@ var replicaParts = strings.Fields(`
 	intake leader pool room
 	backup attest query forecast references replaced
 	supply heads uplink seatport hearing links echo
-	datadir keydir directory
+	datadir keydir directory storedguest
 	barrier lineage applied archive partstore rates
 	consensus peerport`)
 

@@ -44,20 +44,29 @@ func writeLabel(disk vfs.FS, dir string, id chain.ID) error {
 	return storage.Write(disk, disk.PathJoin(dir, labelFile), data)
 }
 
-// checkLabel refuses an archive of another chain or of an unknown format. Otherwise it leaves a good label of this release.
+// checkLabel refuses an archive of another chain or of an unknown format. It writes one that is missing or damaged.
 func (a *Archive) checkLabel() error {
-	id, version, err := readLabel(a.fs, a.dir)
+	id, _, err := readLabel(a.fs, a.dir)
 	switch {
 	case err == nil && id != a.chain:
 		return ErrOtherChain
-	case err == nil && version == labelFormat:
-		return nil
 	case err == nil:
-		a.log.Info("upgrading the archive; earlier releases will no longer open it", "from_format", version, "to_format", labelFormat)
+		return nil
 	case !storage.IsDamage(err):
 		return err
 	case !errors.Is(err, fs.ErrNotExist) || a.Height() > 0:
 		a.Found("the archive's label", err)
 	}
+	return writeLabel(a.fs, a.dir, a.chain)
+}
+
+// raiseLabel gives an earlier release's archive the label of this one. It comes last in opening, so that a start
+// which is refused leaves the directory to the release that wrote it.
+func (a *Archive) raiseLabel() error {
+	_, version, err := readLabel(a.fs, a.dir)
+	if err != nil || version == labelFormat {
+		return err
+	}
+	a.log.Info("upgrading the archive; earlier releases will no longer open it", "from_format", version, "to_format", labelFormat)
 	return writeLabel(a.fs, a.dir, a.chain)
 }
