@@ -36,6 +36,7 @@ type executor struct {
 	rulebook *terms.Cache
 	live     *machine.Live // It is executing the open epoch.
 	guestFee uint64        // See Watching.GuestFee.
+	lists    spanLists
 	// alarm is set once a false claim is confirmed. Nothing more is executed then.
 	alarm error
 	// onConfirmed, if it is set, is given each epoch that is confirmed with its true end.
@@ -128,6 +129,7 @@ func (e *executor) endEpoch(ctx context.Context, closedAt uint64, inbox chain.Ha
 		return err
 	}
 	e.open.noteEnd(e.live.Messages()+1, t.deltas)
+	e.lists.add(&e.open, e.live.Messages()+1)
 	e.copyScratch()
 	// A faulty guest may have changed a balance or a record after its last message.
 	e.balances, e.open.closedAt, e.open.inbox = e.balances.after(e.live), closedAt, inbox

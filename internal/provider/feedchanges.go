@@ -20,10 +20,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// A guest other than the built-in one may change any balance in any epoch. So a feed of its chain passes an epoch only with that epoch's changes.
+// A guest other than the built-in one may change any balance in any epoch. So a feed of its chain passes an epoch
+// only with that epoch's changes, or with a list that shows it to have none for the account; see spans.go.
 
 const (
-	feedEpochs = 64  // One answer spans at most so many epochs,
+	feedEpochs = 64  // One answer reads at most so many epochs,
 	feedEvents = 100 // and has at most so many events, as the ledger's does.
 
 	// firstAdjustment puts a block's adjustments after all the events that the ledger numbers.
@@ -51,10 +52,11 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 	if r.NewestFirst {
 		first, last = last, first
 	}
-	for n, done := first, 0; n != last+uint64(direction); n, done = n+uint64(direction), done+1 {
+	done := 0
+	for n := range w.epochsToRead(ctx, v, account, feed.Events, first, last, direction) {
 		changes, err := w.changesIn(ctx, v, n, account)
 		// People read newest first, and are better served by a gap.
-		if blocked := err != nil && !r.NewestFirst; blocked && done == 0 {
+		if blocked := err != nil && !r.NewestFirst; blocked && n == first {
 			return err
 		} else if blocked || done == feedEpochs {
 			boundary, err := w.closeOf(ctx, v, min(n, n-uint64(direction)))
@@ -65,7 +67,7 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 			feed.Cursor, feed.More = fmt.Sprint(boundary), true
 			break
 		}
-		feed.Events = withChanges(feed.Events, n, changes, after, before, direction)
+		feed.Events, done = withChanges(feed.Events, n, changes, after, before, direction), done+1
 	}
 	slices.SortFunc(feed.Events, func(a, b *api.Event) int { return direction * a.Position().Compare(b.Position()) })
 	if limit := int(min(cmp.Or(r.Limit, feedEvents), feedEvents)); len(feed.Events) > limit {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"weak"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -153,6 +154,9 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 	last, err := p.readEpoch(ctx, said, func(b *chain.Block) (err error) {
 		if e == nil {
 			e, err = newExecutor(ctx, p.rulebook(), b.Outcome.Amended.InForce, epoch{number: said.Number - 1, end: start})
+			if err == nil {
+				e.lists = p.takeLists(start)
+			}
 		}
 		if err == nil && len(b.Outcome.Messages) > 0 {
 			e.guestFee = p.guestFee
@@ -168,6 +172,7 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 		return nil, err
 	}
 	closed := e.closed()
+	p.carried.Store(&carriedLists{weak.Make(closed.end), e.lists})
 	p.noteMishandled(closed) // These two come first, so that no checkpoint is written ahead of what they find.
 	p.checkRepaid(closed, false)
 	p.keepEpoch(closed)
