@@ -127,6 +127,7 @@ func TestABuildThatFailsNamesItsCause(t *testing.T) {
 		"must include kestrel.h":             "int main(void) { return 0; }",
 		"_start, at 0x10000, has the unsupp": inCall("", `__asm__ volatile(".word 0xc0002573"); return ACCEPTED;`),
 		"application is too large":           inCall("static const char big[200000] = {1};", "return answer(big[call->from]);"),
+		"runs no constructors":               inCall("static int n; __attribute__((constructor)) static void f(void) { n = *scratch; }", "return answer(n);"), // bug 3121
 		"global variables are too large":     inCall("static char big[40 << 20];", "return answer(big[call->from]++);"),
 	} {
 		if _, err := build(t, source); err == nil || !strings.Contains(err.Error(), want) {

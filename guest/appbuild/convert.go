@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/appabi"
@@ -37,8 +38,11 @@ func Convert(file []byte) (image appfile.Image, err error) {
 			return image, err
 		}
 		if s.Name != ".text" {
-			gap := make([]byte, s.Addr-base-uint64(len(image.Constants)))
-			image.Constants = append(append(image.Constants, gap...), data...)
+			gap := s.Addr - base - uint64(len(image.Constants))
+			if gap > abi.MaxImage { // It has wrapped if the section lies before its place.
+				return image, fmt.Errorf("the program's section %s lies at %#x, where the kernel cannot load it", s.Name, s.Addr)
+			}
+			image.Constants = slices.Concat(image.Constants, make([]byte, gap), data)
 		} else if image.Code, err = convertText(f, data); err != nil {
 			return image, err
 		}

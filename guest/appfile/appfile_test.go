@@ -39,3 +39,18 @@ func TestABadFileIsRefusedWithItsCause(t *testing.T) {
 		}
 	}
 }
+
+// The ledger sells what Cells says, and the kernel then fills those cells with the pieces.
+func FuzzParse(f *testing.F) {
+	f.Add(appfile.Image{Code: make([]byte, 32), Constants: []byte("text")}.File())
+	f.Fuzz(func(t *testing.T, file []byte) {
+		image, err := appfile.Parse(file)
+		if err != nil {
+			return
+		}
+		pieces := uint64(len(image.Pieces()))
+		if !bytes.Equal(image.File(), file) || pieces != image.PieceCount() || abi.CellSize*(image.Cells()-1) < abi.DataSize*pieces {
+			t.Fatalf("it has %d pieces, counts %d, and takes %d cells", pieces, image.PieceCount(), image.Cells())
+		}
+	})
+}

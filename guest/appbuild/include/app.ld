@@ -8,5 +8,7 @@ SECTIONS {
 	.data : { *(.data .data.* .sdata .sdata.*) }
 	.bss : { *(.bss .bss.* .sbss .sbss.* COMMON) }
 	ASSERT(. <= 0x0A000000, "the global variables are too large: they may take 32 MiB")
+	.init_array : { KEEP(*(.preinit_array .init_array* .fini_array* .ctors* .dtors*)) }
+	ASSERT(SIZEOF(.init_array) == 0, "the kernel runs no constructors or destructors; do their work in on_call")
 	/DISCARD/ : { *(.eh_frame .eh_frame_hdr) }
 }
