@@ -150,3 +150,30 @@ func TestPagesKeepUpThoughNoneComesEarly(t *testing.T) {
 		s.requirePaid(9, 2) // No withdrawal is sent between two runs.
 	})
 }
+
+// After a power cut, old disks could have brought back a stolen key. So no vote may settle anything for a window.
+func TestVotesOutliveALeaderButSettleNothingForAWindowAfterAPowerCut(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newVotingStream(t)
+		s.connect(streamSeats)
+		s.run(6)
+		s.cutPower(s.leader)
+		s.cluster.start(s.leader)
+		time.Sleep(10 * time.Second)
+		s.leader, s.followers = s.roles()
+		s.run(15)
+		s.waits = nil
+		s.run(6)
+		s.requirePaid(5, 1)
+
+		s.cutPower(s.members...)
+		s.startAll()
+		s.leader, s.followers = s.roles()
+		blocks := s.run(2 * votingWindow)
+		restored := heightsOf(blocks, func(r chain.Roll) bool { return r.Restored })
+		settled := slices.DeleteFunc(heightsOf(blocks, func(chain.Settlement) bool { return true }), func(h uint64) bool { return h < restored[0] })
+		if len(settled) == 0 || settled[0] <= restored[0]+votingWindow {
+			t.Errorf("the outage is told in %v, and epochs are settled in %v", restored, settled)
+		}
+	})
+}

@@ -25,7 +25,10 @@ const (
 	revivedThief // The owner had replaced it, but a restore has undone that. The promise stands.
 )
 
-type epoch struct{ age, claims int8 }
+type epoch struct {
+	age, claims int8
+	entry       int8 // Its game cannot be won for so many more ticks. See sizes.openEntry.
+}
 
 // message is the seat's vote and claim on their way. There is one at a time, as a call has one slot for each seat.
 type message struct {
@@ -100,7 +103,9 @@ func (h *honest) claimTruth(s *state, i int8) {
 		e.claims = loneTruth
 	case loneLie:
 		h.contest(s, i)
-		s.lieAge = 0
+		if s.lieAge = 0; h.openEntry {
+			s.epochs[i].entry = h.grace
+		}
 	}
 }
 
@@ -195,7 +200,7 @@ func (h *honest) playGames(s state, try func(func(*state))) {
 		}
 	}
 	oldest := s.epochs[0]
-	wins := next > 0 && oldest.age >= h.period()
+	wins := next > 0 && oldest.age >= h.period() && oldest.entry == 0
 	settles := s.voted > 0 && !s.wary && (oldest.claims == unclaimed || oldest.claims == loneTruth)
 	if wins || settles {
 		try((*state).confirm)
@@ -266,7 +271,8 @@ func (h *honest) tick(s state, spent uint64, lost, heard bool) {
 		s.since = min(s.since+1, h.spacing)
 	}
 	for i := range s.pending {
-		s.epochs[i].age = min(s.epochs[i].age+1, h.period())
+		e := &s.epochs[i]
+		e.age, e.entry = min(e.age+1, h.period()), max(e.entry-1, 0)
 	}
 	if s.hasLoneLie() {
 		s.lieAge = min(s.lieAge+1, int8(h.bucket.ShortGrace))

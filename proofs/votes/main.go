@@ -22,7 +22,10 @@ type sizes struct {
 	grace, spacing int8
 	pending        int8 // the most epochs that are pending at once
 	idleTicksCount bool // The budget is over all ticks. Otherwise it is over the counted ones, and any idle tick may be lost.
-	without        string
+	// openEntry has a game that a lie began last a grace from the true claim on. Otherwise it may end at once, which is harsher
+	// and has fewer states. A real one lasts a window from the lie, and Validate makes that the cover and two graces.
+	openEntry bool
+	without   string
 
 	bucket chain.WaitBucket
 }
@@ -70,13 +73,14 @@ func usual() (all []variant) {
 }
 
 // sweep checks the formula at every small size that Validate allows.
-func sweep(mostBudget, pending int8) (all []variant) {
+func sweep(mostBudget, pending int8, openEntry bool) (all []variant) {
 	for move := int8(1); move <= 3; move++ {
 		for _, spacing := range []int8{2 * move, 2*move + 2} {
 			least := 2 * move
 			for _, grace := range []int8{least, spacing + 1} {
 				for budget := int8(1); budget <= mostBudget; budget++ {
-					all = append(all, variant{"honest", checkHonest, sizes{budget: budget, move: move, grace: grace, spacing: spacing, pending: pending}})
+					z := sizes{budget: budget, move: move, grace: grace, spacing: spacing, pending: pending, openEntry: openEntry}
+					all = append(all, variant{"honest", checkHonest, z})
 				}
 			}
 		}
@@ -87,11 +91,12 @@ func sweep(mostBudget, pending int8) (all []variant) {
 func main() {
 	budget := flag.Int("sweep", 0, "check the formula at every small size, up to this budget")
 	pending := flag.Int("pending", 2, "the most epochs that are pending in a sweep, up to 4")
+	openEntry := flag.Bool("open-entry", false, "in a sweep, let no dispute end at once; four pending epochs need this")
 	only := flag.Int("only", -1, "run only the search with this number, from 0")
 	flag.Parse()
 	variants := usual()
 	if *budget > 0 {
-		variants = sweep(int8(*budget), int8(min(*pending, mostPending)))
+		variants = sweep(int8(*budget), int8(min(*pending, mostPending)), *openEntry)
 	}
 	if *only >= 0 {
 		variants = variants[*only:][:1]
