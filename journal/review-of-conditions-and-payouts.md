@@ -1,6 +1,6 @@
 # A second reading of conditions, payouts and receipts
 
-The reader wrote none of them, and found bugs 840 to 845, which [the index](README.md) lists.
+The reader wrote none of them, and found bugs 840 to 845, which [the index](bugs/README.md) lists.
 
 ## The changed tests
 
