@@ -37,9 +37,6 @@ func historyOf(statement map[string]string) api.Lineage {
 // checkHistory returns nil if no restore had undone a statement's block by the time that a recent one was signed.
 func checkHistory(statement, recent map[string]string) error {
 	own, now := historyOf(statement), historyOf(recent)
-	if number(statement["era"]) > number(recent["era"]) {
-		return nil // It is the later of the two.
-	}
 	if len(now) == 0 {
 		return fmt.Errorf("%w, since the recent receipt names no history; get a new one", ErrCannotTell)
 	}
@@ -47,7 +44,7 @@ func checkHistory(statement, recent map[string]string) error {
 	if len(own) == 0 {
 		standing = standingOfUnnamed(statement, now)
 	} else {
-		standing = standingOfNamed(statement, own, now)
+		standing = standingOfNamed(statement, own, now, number(recent["era"]))
 	}
 	switch standing {
 	case api.Stands:
@@ -61,7 +58,7 @@ func checkHistory(statement, recent map[string]string) error {
 }
 
 // standingOfNamed is for a statement that has its own history.
-func standingOfNamed(statement map[string]string, own, now api.Lineage) api.Standing {
+func standingOfNamed(statement map[string]string, own, now api.Lineage, eraNow uint64) api.Standing {
 	// It may be the later of the two. Its history then goes on from the other's last run, which has ended since.
 	ownLast, last := own[len(own)-1], now[len(now)-1]
 	if ownLast.First > last.First && own.Has(api.BlockName{Height: last.First, Stamp: api.Stamp{Time: last.Began}}) == api.Stands {
@@ -71,11 +68,15 @@ func standingOfNamed(statement map[string]string, own, now api.Lineage) api.Stan
 	if run := own.RunAt(block.Height); run.First == 1 || run != own[0] {
 		block.Began = run.Began
 	}
-	standing := now.Has(block)
-	if standing == api.Lost && ownLast.Began > last.Began {
+	// An era alone does not show which of the two is later, since old images bring back an old era.
+	switch standing, later := now.Has(block), ownLast.Began > last.Began; {
+	case later && number(statement["era"]) > eraNow:
+		return api.Stands
+	case later && standing == api.Lost:
 		return api.Unknown // By the clocks, it is the other whose history has been lost.
+	default:
+		return standing
 	}
-	return standing
 }
 
 // standingOfUnnamed is for a statement of an earlier release. That has a block's height, and for a move its time to the second.

@@ -59,7 +59,6 @@ function standingOfUnnamed(statement: Statement, now: Run[]): Standing {
 /** Says whether a restore had undone a statement's block by the time that a recent one was signed. */
 export function standingOf(statement: Statement, recent: Statement): Standing {
   const [own, now] = [historyOf(statement), historyOf(recent)];
-  if (BigInt(statement.era ?? 0) > BigInt(recent.era ?? 0)) return 'stands'; // It is the later of the two.
   if (now.length === 0) return 'unknown';
   if (own.length === 0) return standingOfUnnamed(statement, now);
   // The receipt may be the later of the two. Its history then goes on from the other's last run, which has ended since.
@@ -68,6 +67,9 @@ export function standingOf(statement: Statement, recent: Statement): Standing {
   const [height, time] = [Number(statement.block_height), Number(statement.block_time)];
   const run = runAt(own, height);
   const standing = has(now, { height, time, ...(hasItsStart(own, run) && { began: run.began }) });
+  // An era alone does not show which of the two is later, since old images bring back an old era.
+  const later = own.at(-1)!.began > last.began;
+  if (later && BigInt(statement.era ?? 0) > BigInt(recent.era ?? 0)) return 'stands';
   // By the clocks, it may be the other whose history has been lost.
-  return standing === 'lost' && own.at(-1)!.began > last.began ? 'unknown' : standing;
+  return later && standing === 'lost' ? 'unknown' : standing;
 }

@@ -29,14 +29,19 @@ func TestGoldenCursorsAndReceiptsKnowTheirHistory(t *testing.T) {
 					t.Errorf("after %s comes %v:\n%s", file, err, said)
 				}
 			}
-			for file, want := range map[string]string{"unflagged.resume": "undone: ", "unflagged.cursor": ""} {
+			refusals := map[string]string{"unflagged.resume": "undone: ", "unflagged.cursor": ""}
+			exits := map[string]int{"paid": 0, "typescript": 0, "balance": 4, "unflagged": 1}
+			if release.Name == BuiltInOfEdition4.Name { // It lost another in a restore from a backup.
+				refusals["lost.resume"], refusals["lost.cursor"], exits["lost"] = "undone: ", "", 1
+			}
+			for file, want := range refusals {
 				if said, err := feedAfter(file); err == nil || !strings.Contains(said, want) || !strings.Contains(said, "cursor") {
 					t.Errorf("after %s comes %v:\n%s", file, err, said)
 				}
 			}
 
 			r.run("receipt", r.Payroll.String(), "--out", "now.receipt")
-			for name, want := range map[string]int{"paid": 0, "typescript": 0, "balance": 4, "unflagged": 1} {
+			for name, want := range exits {
 				said, err := r.command("verify", "user/"+name+".receipt", "--chain", r.Chain.String(), "--roster", "now.receipt")
 				if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() != want || !failed && want != 0 {
 					t.Errorf("the receipt %s gives %v, and not exit status %d:\n%s", name, err, want, said)
