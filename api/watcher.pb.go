@@ -105,6 +105,9 @@ type WatcherStatus struct {
 	Vouches bool `protobuf:"varint,33,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	// Unless it vouches, a sentence on why.
 	Doubt string `protobuf:"bytes,34,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// It vouches, or would but for epochs that were pruned before it could check them. That is enough
+	// while the ledger's status says `trusted_guest`.
+	VouchesForKept bool `protobuf:"varint,35,opt,name=vouches_for_kept,json=vouchesForKept,proto3" json:"vouches_for_kept,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// The chain was founded as a trial, and is only for play money.
@@ -281,6 +284,13 @@ func (x *WatcherStatus) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
+}
+
+func (x *WatcherStatus) GetVouchesForKept() bool {
+	if x != nil {
+		return x.VouchesForKept
+	}
+	return false
 }
 
 func (x *WatcherStatus) GetVersion() string {
@@ -1188,7 +1198,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\x81\x05\n" +
+	"\x14WatcherStatusRequest\"\xab\x05\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -1212,7 +1222,8 @@ const file_watcher_proto_rawDesc = "" +
 	"\rtrusted_epoch\x18\x1f \x01(\x04R\ftrustedEpoch\x12\x1a\n" +
 	"\bchecking\x18  \x01(\bR\bchecking\x12\x18\n" +
 	"\avouches\x18! \x01(\bR\avouches\x12\x14\n" +
-	"\x05doubt\x18\" \x01(\tR\x05doubt\x12\x18\n" +
+	"\x05doubt\x18\" \x01(\tR\x05doubt\x12(\n" +
+	"\x10vouches_for_kept\x18# \x01(\bR\x0evouchesForKept\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trialJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +

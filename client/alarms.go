@@ -62,7 +62,7 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), failures[i].Error()})
 		case s.Alarm != "":
 			all.Raised = append(all.Raised, Alarm{w.Addr(), s.Alarm})
-		case !s.Vouches:
+		case !s.Vouches && (!s.VouchesForKept || !status.GetTrustedGuest()):
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), cmp.Or(s.Doubt, s.Why, "it gives no reason, so it may need an upgrade")})
 		}
 		if s := answers[i]; s.GetAlarm() == "" && !s.GetAgrees() && s.GetFalseClaims() > 0 {

@@ -73,8 +73,6 @@ func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
 	must(t, os.RemoveAll(x.chain.Watchers[0].Data()))
 	// Without the first accounts it cannot execute the chain again, just as if the first blocks were pruned.
 	must(t, os.Remove(filepath.Join(x.chain.Watchers[0].Data(), "..", setup.GenesisDir, "accounts.bin")))
-	// So the exchange credits nothing on its word until its operator vouches for those epochs.
-	x.run(`echo "trust_up_to = $(kestrel status --json | jq -r .open_epoch)" >>watcher1/config.toml`)
 	must(t, x.chain.Start(x.ctx, x.chain.Watchers))
 	x.run("until kestrel feed " + x.requests.Addresses["ann"].String() + " 2>&1 | grep -c 'was running then'; (( PIPESTATUS[1] == 0 )); do sleep 0.1; done")
 	x.fail("kestrel feed "+x.requests.Addresses["ann"].String(), "is not known", "ask a watcher that was running then")

@@ -10,8 +10,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -85,13 +87,18 @@ func TestTheWalletDepositsUnderACustomGuestOnlyWhileAWatcherVouches(t *testing.T
 	}
 }
 
-// The guest rejects any withdrawal of $25, which raises no alarm (bug 3001).
-func TestAProviderThatHasLostMoneyBuysNothingUntilItsOperatorSaysSo(t *testing.T) {
+// startRejecting25 starts a provider under a guest that rejects any withdrawal of $25, which raises no alarm.
+func startRejecting25(t *testing.T) (faultyChain, *cluster.Daemon) {
 	const accept = "status = move(&balances[m->from], &gone, m->amount)"
 	elf := guesttest.FaultyWith(t, abi.RefundContract, accept, "status = m->amount == 2500 ? INVALID : move(&balances[m->from], &gone, m->amount)")
 	term := startChainWith(t, func(p *setup.Plan) { p.Guest, p.Capital = elf, capital })
-	c := faultyChain{terminal: term, ledger: term.ledger(), treasury: term.secret(setup.TreasuryKey)}
-	provider := term.chain.Providers[0]
+	term.awaitBook(term.chain.Providers[0], "bought", (*api.BookResponse).GetBuying)
+	return faultyChain{terminal: term, ledger: term.ledger(), treasury: term.secret(setup.TreasuryKey)}, term.chain.Providers[0]
+}
+
+func TestAProviderThatHasLostMoneyBuysNothingUntilItsOperatorSaysSo(t *testing.T) { // bug 3001
+	c, provider := startRejecting25(t)
+	term := c.terminal
 	term.chain.Validators[0].Kill() // So the epoch is still pending at the first restart.
 	term.run("kestrel withdraw 25 --fast --watchers= --providers "+provider.API, "has arrived")
 	term.awaitBook(provider, "stopped", func(b *api.BookResponse) bool { return strings.Contains(b.Why, "lost money in epoch 1;") })
@@ -121,10 +128,76 @@ func TestAProviderThatHasLostMoneyBuysNothingUntilItsOperatorSaysSo(t *testing.T
 	term.restart(provider, `accept_losses_up_to = 1\n`)
 	term.awaitBook(provider, "bought again", (*api.BookResponse).GetBuying)
 
-	// No setting accepts a loss beforehand.
-	term.run("sed -i /^accept_losses_up_to/d provider1/config.toml")
-	term.restart(provider, `accept_losses_up_to = 1000\n`)
-	term.awaitBook(provider, "bought again", (*api.BookResponse).GetBuying)
 	term.run("kestrel withdraw 25 --fast --anew --watchers= --providers "+provider.API, "has arrived")
 	term.awaitBook(provider, "stopped again", func(b *api.BookResponse) bool { return strings.Contains(b.Why, "lost money") })
+}
+
+// expectRefusal restarts a provider with some settings in place of the last, and waits until it gives a reason not to buy.
+func (term *terminal) expectRefusal(provider *cluster.Daemon, settings, why string) {
+	term.t.Helper()
+	term.run("sed -i '/^trust_up_to/d; /^accept_losses_up_to/d' " + provider.Name + "/config.toml")
+	term.restart(provider, settings)
+	term.awaitBook(provider, "said "+why, func(b *api.BookResponse) bool {
+		if b.Buying {
+			term.t.Fatalf("it buys with the settings %q", settings)
+		}
+		return strings.Contains(b.Why, why)
+	})
+}
+
+// forgetThePast empties a node's disk. Without the first accounts it cannot execute the chain again, just as if the first blocks were pruned.
+func (term *terminal) forgetThePast(d *cluster.Daemon) {
+	d.Kill()
+	term.run("rm -r " + d.Name + "/data " + d.Name + "/" + setup.GenesisDir + "/accounts.bin")
+	must(term.t, d.Start())
+}
+
+func TestAProviderStopsAtALossInAnEpochThatIsStillOpen(t *testing.T) { // bug 3152
+	c, provider := startRejecting25(t)
+	c.holdAnEpochOpen()
+	c.run("kestrel withdraw 25 --fast --watchers= --providers "+provider.API, "has arrived")
+	c.awaitBook(provider, "stopped", func(b *api.BookResponse) bool {
+		if b.Buying && b.Exposure > 0 {
+			t.Fatal("it has seen its purchase rejected, and goes on buying")
+		}
+		return strings.Contains(b.Why, "lost money in epoch 2;")
+	})
+	c.expectRefusal(provider, "", "lost money in epoch 2;")
+	c.expectRefusal(provider, `accept_losses_up_to = 2\n`, "has yet to close")
+}
+
+func TestNoSettingAcceptsALossThatIsYetToCome(t *testing.T) { // bug 3153
+	c, provider := startRejecting25(t)
+	c.expectRefusal(provider, `accept_losses_up_to = 1000\n`, "has yet to close")
+}
+
+func TestTrustInThePastAcceptsNoLossThatLiesInIt(t *testing.T) { // bug 3154
+	c, provider := startRejecting25(t)
+	c.run("kestrel withdraw 25 --fast --watchers= --providers "+provider.API, "has arrived")
+	c.awaitRecord(1)
+	c.forgetThePast(provider)
+	c.expectRefusal(provider, `trust_up_to = 1000\n`, "may have lost money in one")
+	c.restart(provider, `accept_losses_up_to = 1\n`)
+	c.awaitBook(provider, "bought again", (*api.BookResponse).GetBuying)
+}
+
+func TestANewWatcherOfAPrunedChainStopsOnlyDepositsUnderARawGuest(t *testing.T) { // bug 3150
+	for name, raw := range map[string]bool{"built-in": false, "raw": true} {
+		t.Run(name, func(t *testing.T) {
+			elf := guest.ELF()
+			if raw {
+				elf = guesttest.Faulty(t, abi.RefundContract)
+			}
+			c := startWithGuest(t, elf)
+			c.run("kestrel deposit 1 --despite-alarm")
+			c.awaitRecord(1)
+			c.forgetThePast(c.chain.Watchers[0])
+			c.awaitStatus(c.chain.Watchers[0], func(s *api.WatcherStatus) bool { return strings.Contains(s.GetDoubt(), "trust_up_to") })
+			if raw {
+				c.exits(1, "kestrel deposit 2", "nothing was deposited", "trust_up_to")
+			} else {
+				c.run("kestrel deposit 2", "Saved in block")
+			}
+		})
+	}
 }

@@ -138,7 +138,7 @@ func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 
 // recall takes up the cursor of an earlier process, unless the disk took so long that the auditor has a better one.
 func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
-	a.noteLoss(stored.head.lastLoss, false)
+	a.noteLoss(stored.head.lastLoss)
 	own := a.progress
 	own.mayWrite = true
 	if own.phase == opening {

@@ -39,7 +39,7 @@ const (
 type checkpointHead struct {
 	reached
 	replaying bool   // It was serving on the ledger's word, so a restart does not make the rest of the replay keep it unready.
-	lastLoss  uint64 // See losses.
+	lastLoss  uint64 // See losses.go.
 }
 
 func (f checkpointFile) headPath() string { return f.path + ".head" }
@@ -209,11 +209,11 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 			continue
 		}
 		checked, _ := p.histories.Get()
-		lost, _ := p.losses.Get()
+		lost, _ := p.lastLoss.Get()
 		stored := now
 		stored.trusted = max(now.trusted, checked.skipped.upTo)
 		if err = p.checkpoint.writeWinners(checked.winners); err == nil {
-			err = p.checkpoint.write(stored, lost.newest)
+			err = p.checkpoint.write(stored, lost)
 		}
 		if err == nil && written.cursor.End == nil {
 			p.checkpoint.removeSpares()

@@ -72,7 +72,7 @@ type Config struct {
 
 	// AcceptLossesUpTo lets a provider buy again after it has lost money. It is 0 by default, since whoever caused one loss
 	// can cause the next. Set it once the cause is mended. See journal/who-vouches.md.
-	AcceptLossesUpTo uint64 `toml:"accept_losses_up_to,omitzero" placeholder:"EPOCH" help:"The newest epoch in which it may have lost money, and still buy."`
+	AcceptLossesUpTo uint64 `toml:"accept_losses_up_to,omitzero" placeholder:"EPOCH" help:"The newest closed epoch in which it may have lost money, and still buy."`
 
 	FlatFee   uint64 `toml:"-" type:"dollars" default:"0.05" help:"The part of its fee that is the same for every withdrawal."`
 	FeeBps    uint64 `toml:"-" default:"10" help:"The rest of its fee, in ten-thousandths of the amount, while it has all its capital."`

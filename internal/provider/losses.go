@@ -6,57 +6,75 @@ import (
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // A guest that has cost a provider money once can be made to do so again, so the provider then stops until its operator
-// accepts the loss. A loss follows from an epoch's blocks and its end state, and is worked out whenever an epoch is
-// executed. A provider buys only once it has executed them all, so an empty disk hides no loss from it.
+// accepts the loss. A loss follows from executing an epoch's blocks. So an empty disk hides none, as long as the provider
+// buys only once each epoch has been executed or accepted.
 
 var errLostMoney = errors.New("it has lost money")
 
-// losses is what a provider knows of the epochs in which the escrow did not repay it.
-type losses struct {
-	newest uint64 // It is 0 if there is no such epoch.
-	// live says that one closed while this process was following the blocks. Its settings are older than that loss.
-	live bool
-}
-
 // whyStopped is nil unless it knows of a loss that its operator has not accepted.
 func (p *provider) whyStopped() error {
-	known, _ := p.losses.Get()
-	if !known.live && known.newest <= p.acceptedUpTo {
+	lost, _ := p.lastLoss.Get()
+	if lost <= p.acceptedUpTo {
 		return nil
 	}
 	return fmt.Errorf("%w in epoch %d; once the cause is mended, its operator may set accept_losses_up_to = %[2]d, and restart it",
-		errLostMoney, known.newest)
+		errLostMoney, lost)
+}
+
+// lossDoubt is nil only if its operator has accepted every loss that it may have had, and none that is yet to come.
+func (p *provider) lossDoubt(v view) error {
+	unexecuted := p.auditProgress().trustedEpoch(v) // The auditor notes a loss before it moves on, so this is read first.
+	switch err := p.whyStopped(); {
+	case err != nil:
+		return err
+	case p.acceptedUpTo >= v.open.number:
+		return fmt.Errorf("accept_losses_up_to names epoch %d, which has yet to close, so a new loss would count as accepted", p.acceptedUpTo)
+	case unexecuted > p.acceptedUpTo && !guest.KeepsMoney(v.open.terms.Guest):
+		return fmt.Errorf("it has not executed all epochs up to %d, and may have lost money in one; "+
+			"if it has not, or the cause is mended, its operator may set accept_losses_up_to = %[1]d", unexecuted)
+	}
+	return nil
 }
 
 // noteLoss may be called by any goroutine.
-func (p *provider) noteLoss(epoch uint64, live bool) {
-	p.losses.Update(func(known *losses) { *known = losses{max(known.newest, epoch), known.live || live} })
+func (p *provider) noteLoss(epoch uint64) {
+	p.lastLoss.Update(func(last *uint64) { *last = max(*last, epoch) })
 }
 
-// checkRepaid notes a loss if a closed epoch does not repay all that the provider bought in it.
-func (p *provider) checkRepaid(e epoch, live bool) {
-	if lost := e.unrepaid(); lost > 0 {
-		p.noteLoss(e.number, live)
+// backdateUndoneLoss moves a loss that a restore has undone to the last closed epoch. Its cause remains, so it must still be
+// accepted, and only a closed epoch can be.
+func (p *provider) backdateUndoneLoss(open uint64) {
+	if lost, _ := p.lastLoss.Get(); lost > open {
+		p.lastLoss.Set(open - 1)
+	}
+}
+
+// checkRepaid notes a loss unless a memory has the records of some of an epoch's purchases. A guest must write a record
+// with its message, so an epoch that is still open shows a loss too.
+func (p *provider) checkRepaid(e epoch, purchases []chain.Sale, records machine.Memory) {
+	var lost uint64
+	page := new(chain.Page)
+	for _, s := range purchases {
+		records.Read(abi.Outbox+uint64(s.Number)*abi.RecordSize, page[:abi.RecordSize])
+		if !s.RepaidBy(chain.RecordAt(page, 0, e.stamp)) {
+			lost += s.Price
+		}
+	}
+	if lost > 0 {
+		p.noteLoss(e.number)
 		p.log.Error("ALARM: the escrow does not repay withdrawals that it bought", "epoch", e.number, "lost", phrase.Dollars(lost))
 	}
 }
 
-// unrepaid sums up the prices of the purchases whose records are not the withdrawals that were sold.
-func (e epoch) unrepaid() (cents uint64) {
-	page := new(chain.Page)
-	for _, s := range e.purchases {
-		e.end.Read(abi.Outbox+uint64(s.Number)*abi.RecordSize, page[:abi.RecordSize])
-		if !s.RepaidBy(chain.RecordAt(page, 0, e.stamp)) {
-			cents += s.Price
-		}
-	}
-	return cents
-}
+// checkClosed does so for all of a closed epoch, since a guest may have changed a record after writing it.
+func (p *provider) checkClosed(e epoch) { p.checkRepaid(e, e.purchases, e.end) }
 
 // addPurchases adds to an epoch what the provider bought in one of its blocks.
 func (p *provider) addPurchases(e *epoch, b *chain.Block) {
@@ -85,7 +103,7 @@ func (p *provider) findPurchases(ctx context.Context, e *epoch, last *chain.Bloc
 		return b.Outcome.Closed != nil || b.Height >= last.Height, nil
 	})
 	if err == nil && e.end != nil {
-		p.checkRepaid(*e, false)
+		p.checkClosed(*e)
 	}
 	return err
 }

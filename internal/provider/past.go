@@ -174,7 +174,7 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 	closed := e.closed()
 	p.carried.Store(&carriedLists{weak.Make(closed.end), e.lists})
 	p.noteMishandled(closed) // These two come first, so that no checkpoint is written ahead of what they find.
-	p.checkRepaid(closed, false)
+	p.checkClosed(closed)
 	p.keepEpoch(closed)
 	if p.held.count() == unwrittenEpochs/4 {
 		p.unwritten.Flush(time.Minute) // Short epochs are executed faster than a sound disk takes them.

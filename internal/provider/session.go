@@ -127,7 +127,11 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	}
 	if s.buys() {
 		s.book.follow(b.Height, &b.Outcome)
-		s.addPurchases(&s.executor.open, b)
+		open := &s.executor.open
+		checked := len(open.purchases)
+		if s.addPurchases(open, b); s.executor.alarm == nil { // After an alarm no record is written.
+			s.checkRepaid(*open, open.purchases[checked:], s.executor.live)
+		}
 	}
 	s.followGame(b)
 	s.announcement.follow(&b.Outcome)
@@ -138,7 +142,7 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 		return err
 	}
 	if b.Outcome.Closed != nil {
-		s.checkRepaid(s.executor.closed(), true)
+		s.checkClosed(s.executor.closed())
 	}
 	if b.Outcome.Closed != nil && s.executor.traced {
 		s.publish() // A feed waits for what the guest did at the epoch's end.
@@ -197,7 +201,8 @@ func (s *session) publish() {
 	s.trail = s.trail.to(k.height, k.hash)
 	v := view{heard: time.Now(), kestrel: k, ends: s.ends, from: s.from, missed: s.missed, trail: s.trail, claims: s.claims, silence: s.silence, funds: s.book.funds, totals: s.book.totals}
 	s.noteMishandled(k.epochs()...)
-	v.doubt = cmp.Or(s.whyNotVouching(v), s.whyStopped(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()),
+	s.backdateUndoneLoss(k.open.number)
+	v.doubt = cmp.Or(s.whyNotVouching(v), s.lossDoubt(v), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()),
 		k.anyUnconfirmed(epoch.depositAlarm), s.unapproved(k.open.terms, s.announcement))
 	v.unready = cmp.Or(s.alarm, s.auditProgress().doubt(s.from))
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {

@@ -96,7 +96,9 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)
 	for i := range e.pending {
 		place(&e.pending[i])
 	}
-	place(&e.open)
+	if place(&e.open) {
+		p.checkRepaid(e.open, e.open.purchases, e.live)
+	}
 	e.onConfirmed = keep
 	return e, unplaced
 }

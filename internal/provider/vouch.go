@@ -2,6 +2,7 @@ package provider
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 )
 
@@ -25,10 +26,26 @@ func (p *provider) unchecked(v view) error {
 	case owed && v.missed > p.trustedUpTo:
 		return fmt.Errorf("%w, up to %d", errUnchecked, v.missed)
 	case trusted > p.trustedUpTo:
-		return fmt.Errorf("it has not checked all epochs up to %d, and money may have been lost in one; "+
-			"if a watcher that has checked them has no alarm, its operator may set trust_up_to = %[1]d", trusted)
+		return trustNeeded{upTo: trusted, forGood: !owed && p.auditProgress().session == v.ends}
 	}
 	return nil
+}
+
+// trustNeeded says that the node has only the ledger's word for some epochs.
+type trustNeeded struct {
+	upTo    uint64
+	forGood bool // It has checked all that it ever can.
+}
+
+func (t trustNeeded) Error() string {
+	return fmt.Sprintf("it has not checked all epochs up to %d, and money may have been lost in one; "+
+		"if a watcher that has checked them has no alarm, its operator may set trust_up_to = %[1]d", t.upTo)
+}
+
+// vouchesForKept takes what whyNotVouching has returned. It reports whether nothing but epochs that are gone stands in the way.
+func vouchesForKept(doubt error) bool {
+	needed, _ := errors.AsType[trustNeeded](doubt)
+	return doubt == nil || needed.forGood
 }
 
 // stillChecking reports whether it is yet to execute or to hash some epoch that a view's session missed, and is trying to.

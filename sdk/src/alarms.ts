@@ -58,9 +58,10 @@ export async function gatherAlarms(
   answers.forEach((answer, i) => {
     const add = (list: Alarm[], text: string) => list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
     if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
-    const { alarm, vouches, doubt, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
+    const { alarm, vouches, vouchesForKept, doubt, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
     if (alarm) return add(all.raised, alarm);
-    if (!vouches) add(all.unheard, doubt || why || 'it gives no reason, so it may need an upgrade');
+    if (!vouches && !(vouchesForKept && status?.trustedGuest))
+      add(all.unheard, doubt || why || 'it gives no reason, so it may need an upgrade');
     if (!agrees && falseClaims > 0)
       add(
         all.threats,

@@ -123,3 +123,9 @@ test('a guest that is not trusted with the money needs a watcher (bug 3000)', as
   assert.equal((await gatherAlarms({ alarm: '', trustedGuest: false }, {})).unknown, true);
   assert.equal((await gatherAlarms(undefined, {})).unknown, true);
 });
+
+test('a new watcher of a pruned chain is enough only under a trusted guest (bug 3150)', async () => {
+  const fetch = nodes({ Status: () => ({ ready: true, agrees: true, vouchesForKept: true }) });
+  for (const trustedGuest of [true, false])
+    assert.equal((await gatherAlarms({ alarm: '', trustedGuest }, { watchers: ['127.0.0.1:1'], fetch })).unknown, !trustedGuest);
+});
