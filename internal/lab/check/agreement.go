@@ -1,7 +1,6 @@
 package check
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -22,6 +21,10 @@ func (m *model) lead(e chain.Entry) *breach {
 		return broke(IllegalMove, "it has a sender, an expiry, a salt or a tip")
 	case holds:
 		return m.hold(hold)
+	case m.votes():
+		return m.leadVoting(e.Move)
+	case e.Move.Kind() == chain.KindTally, e.Move.Kind() == chain.KindSettlement:
+		return broke(IllegalMove, "the chain has no votes")
 	}
 	if roll, ok := e.Move.(chain.Roll); ok {
 		return m.roll(roll)
@@ -77,10 +80,7 @@ func (m *model) agree(move chain.Agreement) *breach {
 	}
 
 	statement := binary.LittleEndian.AppendUint64(slices.Concat([]byte("kestrel endorsement\x00"), m.id[:]), g.epoch)
-	name := m.id
-	if e := m.terms.of(g.epoch).Enactment; e.Since > 0 {
-		name = sha256.Sum256(binary.LittleEndian.AppendUint64(e.Terms[:], e.Since))
-	}
+	name := m.termsName(g.epoch)
 	statement = slices.Concat(statement, name[:], g.inputs.Start[:], g.inputs.Inbox[:], move.Span[:])
 	missing := m.seatsByAccount()
 	for i, signer := range move.Signers {
@@ -117,10 +117,12 @@ func (m *model) endSeats(counted bool) {
 	}
 	m.wary -= min(m.wary, step)
 	for key, s := range m.seats {
-		if s.listed || counted && s.silence == 0 {
-			count(&s.absence, s.listed)
+		if !m.votes() {
+			if s.listed || counted && s.silence == 0 {
+				count(&s.absence, s.listed)
+			}
+			count(&s.silence, s.listed)
 		}
-		count(&s.silence, s.listed)
 		count(&s.leavingFor, m.short(s))
 		s.listed, s.resigned = false, s.resigned && (s.claims > 0 || m.short(s))
 		if m.Rules >= fourthEdition && m.played().Rules < fourthEdition {

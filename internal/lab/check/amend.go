@@ -214,7 +214,10 @@ func (m *model) payStipends() {
 	t, fees := m.inForce(), m.outcome.Fees
 	for _, key := range t.Defenders {
 		s, share := m.seats[key], min(t.Stipend, fees/uint64(len(t.Defenders)))
-		if share > 0 && s != nil && !m.short(s) && !s.resigned && s.absence <= max(m.DormantTicks, m.played().Window) {
+		if s == nil || m.votes() && m.tokens(s) == 0 {
+			continue
+		}
+		if share > 0 && !m.short(s) && !s.resigned && s.absence <= max(m.DormantTicks, m.played().Window) {
 			s.stake, m.outcome.Fees = s.stake+share, m.outcome.Fees-share
 			m.outcome.Stipends = append(m.outcome.Stipends, chain.Stipend{Account: m.accounts[key], Amount: share})
 		}

@@ -9,7 +9,8 @@
 //     outcome (model.go; game.go and spans.go for the graph and its timers;
 //     users.go and market.go for fees, admission and sales; tree.go,
 //     agreement.go and records.go for the rules of continuous settlement;
-//     amend.go for amendments, and kernel.go for applications);
+//     amend.go for amendments; kernel.go for applications; votes.go and
+//     buckets.go for docs/votes.md, whose promises are in electors.go);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
 //     request that it settles (audit.go, sales.go). What a call to an application
 //     moved, it takes from the machine, and holds to the kernel's promises (calls.go);
@@ -75,9 +76,6 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 	}
 	c.linkBlocks()
 	c.terms = c.listTerms()
-	if slices.ContainsFunc(c.terms, func(t *terms) bool { return t.Constants.VoteTicks > 0 }) {
-		return nil, errors.New("the checker does not know votes, and this chain has vote_ticks")
-	}
 	c.absent, c.returns = c.listAbsences()
 	c.backlogs = c.listBacklogs(func(height uint64) uint64 { return c.playedAt(height).AbsenceBudget })
 	c.checkTicking()

@@ -13,6 +13,7 @@ import (
 // Continuity measures a whole run of a continuous chain.
 type Continuity struct {
 	AgreedEpochs       int     `json:"agreed_epochs"`
+	SettledEpochs      int     `json:"settled_epochs"`
 	PendingEpochsMax   uint64  `json:"pending_epochs_max"`
 	Records            int     `json:"records"`
 	UnrecordedMiBMax   float64 `json:"unrecorded_mib_max"` // as the guard counts them
@@ -33,6 +34,11 @@ type Continuity struct {
 func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 	if slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return e.Move.Kind() == chain.KindAgreement }) {
 		f.AgreedEpochs++
+	}
+	for _, e := range b.Entries {
+		if e.Move.Kind() == chain.KindSettlement {
+			f.SettledEpochs++
+		}
 	}
 	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
 	load := m.open.plus(m.unrecorded(m.open.epoch - 1))

@@ -17,6 +17,7 @@ type game struct {
 	parent      *claim
 	made        uint64 // at the end of this block
 	won, agreed *claim // Each is nil until there is one.
+	settled     bool   // Votes have confirmed its end. If it has no claim, the winner only stands for that end.
 	judge       judgeFunc
 	inputs      trace.EpochInputs
 	window      uint64

@@ -36,6 +36,7 @@ type model struct {
 	outcome           chain.Outcome
 
 	heap
+	voting
 
 	terms          enactments
 	announced      *terms // It is nil unless some are pending.
@@ -89,6 +90,8 @@ type seat struct {
 	burntIn, repeatedIn          []uint64 // for each burnt bond and each repeated move, the epoch that was open
 	inherited                    uint64   // places that do not count against its playing key's share
 	resigned                     bool
+
+	voter
 }
 
 // leaving is what an account has unbonding.
@@ -114,6 +117,7 @@ type outbox struct {
 	burden
 	opened, closed uint64 // heights
 	claims         uint64 // in all its games
+	ticksAtClose   uint64 // that had ended
 
 	withdrawals uint32
 	deposits    []chain.Refund
@@ -169,6 +173,7 @@ func (m *model) beginBlock() {
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
 		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
 	}
+	m.gamesAtStart = slices.Clone(m.pending)
 	m.countNotice()
 }
 
@@ -177,6 +182,8 @@ func (m *model) take(e chain.Entry) (b *breach) {
 	switch g := m.oldest(); {
 	case g != nil && g.agreed != nil:
 		b = broke(WrongAgreement, "it follows the block's agreement")
+	case m.followsSettlement(e.Move.Kind()):
+		b = broke(WrongSettlement, "it follows a settlement")
 	case e.Move.Kind().Leaders():
 		b = m.lead(e)
 	case amends(e.Move.Kind()):
@@ -206,7 +213,15 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 	if tick {
 		m.ticks++
 	}
+	m.unsettled = false
+	if m.votes() {
+		_, none := m.dueSettlement()
+		m.unsettled = none == nil
+	}
 	m.endGames(tick)
+	if m.votes() {
+		m.endBuckets(tick)
+	}
 	m.endSeats(tick && m.unpaidAtStart)
 	m.payStipends()
 	for _, account := range slices.Sorted(maps.Keys(m.leaving)) {
@@ -231,6 +246,7 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 		clear(m.withdrawers)
 	}
 	if m.outcome.Closed != nil {
+		m.turnBuckets()
 		m.turnTerms()
 	}
 	m.outcome.Standing, m.outcome.Progress, m.outcome.Amended = m.standing(), m.progress(), m.amendments()
@@ -327,6 +343,7 @@ func (m *model) close() {
 	m.outboxes = append(m.outboxes, &outbox{
 		inbox: chain.Inbox{Epoch: in.epoch, Messages: uint32(len(in.chunks)), Root: root}, burden: in.burden, opened: in.opened, closed: m.height,
 		withdrawals: in.withdrawals, deposits: in.deposits, deposited: in.deposited, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{},
+		ticksAtClose: m.ticks,
 	})
 	m.open, m.ticksAtClose = inbox{epoch: in.epoch + 1, opened: m.height + 1}, m.ticks
 }

@@ -97,7 +97,13 @@ func (m *model) endRecords() {
 			m.keptUntil = m.ticks + m.Window
 		}
 	}
+	if m.recording != m.recorded {
+		m.keptRecord = m.recorded
+	}
 	m.recorded = m.recording
+	if m.ticks >= m.keptUntil {
+		m.keptRecord = m.recorded
+	}
 	if m.RecordEpochs == 0 || m.target != m.recorded {
 		return
 	}

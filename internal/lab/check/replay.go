@@ -33,6 +33,7 @@ func (c *checker) replay(m *model) replayed {
 	r := replayed{games: m.byID, counted: heights{}}
 	c.checkBalances(m, reads[0])
 	seated := map[chain.Key]uint64{} // the last block at whose start each had a seat
+	spending := budgets{seats: map[chain.Key]*budget{}}
 	for _, b := range c.blocks {
 		seats := slices.Collect(maps.Keys(m.seats))
 		for _, key := range seats {
@@ -53,6 +54,7 @@ func (c *checker) replay(m *model) replayed {
 		want := m.step(b.Entries, b.Tick, func(e chain.Entry, broken *breach) {
 			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
 		})
+		c.checkSettled(b, m)
 		m.adoptOrder(playing, &b.Outcome, &want)
 		if want.Digest() != b.Outcome.Digest() {
 			c.reportOutcome(b.Height, &b.Outcome, &want)
@@ -60,6 +62,7 @@ func (c *checker) replay(m *model) replayed {
 		}
 		m.headers = append(m.headers, b.Hash())
 		c.checkBalances(m, reads[b.Height])
+		c.checkKept(&spending, b, m)
 		r.counted[b.Height] = b.Tick && m.unpaidAtStart
 		if r.observe(b, m, seats); r.DormantSeatsMax > 0 {
 			r.firstDormant = cmp.Or(r.firstDormant, b.Height)

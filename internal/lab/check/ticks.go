@@ -114,6 +114,9 @@ func (c *checker) checkPrompt(epoch, after, through uint64, what string, name an
 
 // checkTrueMoves goes over all that fell due under the true claim, and over its pages.
 func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, payable, finish uint64) {
+	if won := e.confirmation; won != nil && (won.Span == t.span || won.Settled() && won.End == t.end) {
+		c.checkPrompt(e.number, payable, finish, "a page of epoch", e.number)
+	}
 	i := slices.IndexFunc(g.claims, func(claim *claim) bool { return claim.Span == t.span })
 	if i < 0 {
 		return
@@ -133,9 +136,6 @@ func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, payable, finish uin
 		}
 	}
 	visit(root, root.born+1)
-	if e.confirmation != nil && e.confirmation.Span == t.span {
-		c.checkPrompt(e.number, payable, finish, "a page of epoch", e.number)
-	}
 }
 
 // checkTicking finds the runs of blocks in which time stood still for no reason.

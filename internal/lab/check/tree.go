@@ -137,7 +137,7 @@ func (m *model) endGames(tick bool) {
 				m.lose(c)
 			}
 		}
-		if g.won != nil && g.parent.confirmed {
+		if g.won != nil && g.parent.confirmed && !g.settled {
 			m.confirm(g)
 		}
 	}
@@ -166,6 +166,9 @@ func (m *model) confirm(g *game) {
 	}
 	winner.confirmed, winner.bonded = true, false
 	confirmation := chain.Confirmation{Epoch: g.epoch, Span: winner.Span, End: winner.End, Claimant: winner.claimant}
+	if g.settled {
+		confirmation = chain.Confirmation{Epoch: g.epoch, End: winner.End}
+	}
 	if m.outcome.Confirmed == nil {
 		m.outcome.Confirmed = &confirmation
 	} else {
@@ -174,6 +177,7 @@ func (m *model) confirm(g *game) {
 	out := m.outboxes[g.epoch-1]
 	out.end, out.accounts = winner.End, len(m.balances)
 	m.last, m.confirmed = winner, g.epoch
+	m.dropVotes(winner.End)
 
 	annal := chain.Annal{Start: g.inputs.Start, Inbox: out.inbox, Before: m.lastAnnal}
 	m.lastAnnal = annal.Hash()
@@ -196,9 +200,13 @@ func (m *model) growTree() {
 }
 
 func (m *model) buildOn(parent *claim, epoch uint64) {
-	if parent.lost || epoch >= m.open.epoch {
-		return
+	if !parent.lost && epoch < m.open.epoch {
+		m.pending = append(m.pending, m.gameOn(parent, epoch))
 	}
+}
+
+// gameOn is the game of a closed epoch that builds on a claim. It is made when it is first needed.
+func (m *model) gameOn(parent *claim, epoch uint64) *game {
 	id := parent.serial*serialUnit + epoch
 	if m.byID[id] == nil {
 		t := m.terms.of(epoch)
@@ -208,7 +216,7 @@ func (m *model) buildOn(parent *claim, epoch uint64) {
 		g.parent, g.made, g.judge = parent, m.height, m.judge
 		m.byID[id] = g
 	}
-	m.pending = append(m.pending, m.byID[id])
+	return m.byID[id]
 }
 
 // oldest is the game of the oldest pending epoch, or nil.

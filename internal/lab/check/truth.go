@@ -95,7 +95,7 @@ func (c *checker) compareBalances(e *epoch, state *machine.State, bank *bank) {
 }
 
 func (c *checker) checkConfirmed(e *epoch, t truth) {
-	if got := e.confirmation; got != nil && (got.Span != t.span || got.End != t.end) {
+	if got := e.confirmation; got != nil && (got.Span != t.span && !got.Settled() || got.End != t.end) {
 		c.report(FalseClaim, e.confirmed, "epoch %d confirmed the claim of %s, with span %s and end %s; execution gives span %s and end %s",
 			e.number, got.Claimant, got.Span, got.End, t.span, t.end)
 	}
@@ -127,6 +127,10 @@ func (f *Continuity) sortGames(games map[uint64]*game, truths []truth) (line []*
 		f.FalseParentClaims -= len(g.claims)
 		if index > 0 {
 			f.OutrunEpochs++
+		}
+		if g.settled && g.won.End == truths[len(line)-1].end {
+			g = games[g.won.serial*serialUnit+g.epoch+1]
+			continue
 		}
 		if index < 0 || g.claims[index].lost {
 			break

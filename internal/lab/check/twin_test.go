@@ -52,6 +52,7 @@ func TestTheModelAndTheLedgerPlayTheSameGames(t *testing.T) {
 type twins struct {
 	*stage
 	ledger   *ledger.Ledger
+	built    []*chain.Block
 	random   *rand.Rand
 	applied  map[chain.MoveID]bool
 	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else the last before it was opened
@@ -165,7 +166,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	tick = tick && !m.used.fills(m.Constants)
 	b, want := d.BuildAndUndo(), m.endBlock(tick)
 	must(w.t, w.ledger.Apply(b))
-	m.headers = append(m.headers, b.Hash())
+	m.headers, w.built = append(m.headers, b.Hash()), append(w.built, b)
 	m.adoptOrder(playing, &b.Outcome, &want)
 	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || b.Tick != tick {
 		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
@@ -195,6 +196,9 @@ func (w *twins) compareLane(entries []chain.Entry) {
 	for _, e := range entries {
 		if !e.Move.Kind().Game() {
 			continue
+		}
+		if page, ok := e.Move.(chain.PayPage); ok && w.model.votes() && page.Epoch > min(w.model.confirmed, w.model.paid()+1) {
+			continue // With votes a page is asked for early, and waits for its settlement and for earlier pages.
 		}
 		name := chain.NameOf(e.Move)
 		_, asked := list.Find(name)

@@ -133,6 +133,9 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 	}
 	if !seated {
 		m.seats[sender] = &seat{playing: sender}
+		if waiting.amount > 0 {
+			m.seats[sender].spent = bucketOf(m.played()).capacity()
+		}
 	}
 	s := m.seats[sender]
 	s.stake += amount
@@ -192,7 +195,7 @@ func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
 	if m.Rules >= fourthEdition && key != s.playing {
 		s.inherited = s.claims + m.lostPlaces(s)
 	}
-	s.rekeyedIn, s.playing = m.period, key
+	s.rekeyedIn, s.playing, s.ends = m.period, key, nil
 	return nil
 }
 

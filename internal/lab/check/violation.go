@@ -25,6 +25,11 @@ const (
 	WrongAgreement Rule = "wrong_agreement" // an epoch was confirmed early without every awake seat's signature
 	WrongRoll      Rule = "wrong_roll"      // a roll is malformed, or lists an honest seat that was connected
 
+	WrongTally      Rule = "wrong_tally"      // a vote was counted that does not fit the ledger, or that its seat did not sign
+	WrongSettlement Rule = "wrong_settlement" // an epoch was settled without every elector's vote, or over a claim
+	Outvoted        Rule = "outvoted"         // an honest seat within its budgets ran low on tokens
+	SlowSettlement  Rule = "slow_settlement"  // a tick left out a settlement that was due
+
 	Deadline     Rule = "deadline"      // a withdrawal was paid late, or never
 	SlowMove     Rule = "slow_move"     // a true move stayed due through more ticks than a move is allowed
 	NoTicks      Rule = "no_ticks"      // blocks stopped being ticks, with no excuse
@@ -49,9 +54,10 @@ const (
 // promise is the number, in the README's list, of the promise that r serves.
 func (r Rule) promise() int {
 	switch r {
-	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongAgreement, WrongRoll:
+	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongAgreement, WrongRoll,
+		WrongTally, WrongSettlement, Outvoted:
 		return 1
-	case Deadline, SlowMove, NoTicks, WrongRefusal:
+	case Deadline, SlowMove, SlowSettlement, NoTicks, WrongRefusal:
 		return 2
 	case Lost, PaidTwice, AppliedTwice, Fork:
 		return 3

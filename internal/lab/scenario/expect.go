@@ -79,6 +79,7 @@ type Limits struct {
 	RequestWaitMax     *float64 `toml:"request_wait_max"`
 	DormantWaitP50S    *float64 `toml:"dormant_wait_p50_s"`
 	AgreedEpochs       *float64 `toml:"agreed_epochs"`
+	SettledEpochs      *float64 `toml:"settled_epochs"`
 	PendingEpochsMax   *float64 `toml:"pending_epochs_max"`
 	Records            *float64 `toml:"records"`
 	UnrecordedMiBMax   *float64 `toml:"unrecorded_mib_max"`

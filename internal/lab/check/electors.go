@@ -1,0 +1,67 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// This file holds a chain with votes to the promises of docs/votes.md that no single entry can break.
+
+// budget is how one honest seat stands with its budgets.
+type budget struct {
+	lost     []uint64 // the counted ticks that it has lost in the last span, each by its number
+	exceeded bool     // It went beyond its budgets, or started empty, and has not yet recovered.
+	playing  chain.Key
+	catching bool // Its key or its seat is new, and has not yet voted on all closed epochs.
+}
+
+// budgets follows the honest seats through the blocks.
+type budgets struct {
+	counted uint64 // ticks so far
+	seats   map[chain.Key]*budget
+}
+
+// checkKept reports an honest seat that is within its budgets, and yet lacks more than the cover.
+// A seat loses each tick in which a fault or a starved machine may have kept it from voting.
+func (c *checker) checkKept(all *budgets, b *chain.Block, m *model) {
+	if !c.Note.Complete || !m.votes() {
+		clear(all.seats)
+		return
+	}
+	counted, shape, constants := b.Tick && m.unpaidAtStart, bucketOf(m.played()), m.played()
+	if counted {
+		all.counted++
+	}
+	for key := range c.honest {
+		s, has := m.seats[key], all.seats[key]
+		if s == nil {
+			delete(all.seats, key)
+			continue
+		}
+		if has == nil {
+			has = &budget{exceeded: true, catching: b.Height > 1, playing: s.playing}
+			all.seats[key] = has
+		}
+		has.catching = (has.catching || has.playing != s.playing) && m.reach(s.voter) < m.open.epoch-1
+		has.playing = s.playing
+		if counted && (has.catching || c.absent[b.Height] || 2*c.lostBefore(b, c.Note.StarvedHonest) >= c.blockMillis(1)) {
+			has.lost = append(has.lost, all.counted)
+		}
+		has.lost = slices.DeleteFunc(has.lost, func(tick uint64) bool { return tick+shape.span <= all.counted })
+		has.exceeded = has.exceeded && s.spent > 0 || uint64(len(has.lost)) > constants.CensorshipBudget+constants.AbsenceBudget
+		if !has.exceeded && s.spent > shape.cover*shape.token {
+			c.report(Outvoted, b.Height, "the honest seat %s has lost only %d ticks of the last %d, but its bucket holds %d tokens of %d, and may lack only %d",
+				key, len(has.lost), shape.span, m.tokens(s), shape.full, shape.cover)
+			has.exceeded = true
+		}
+	}
+}
+
+// checkSettled reports a block that leaves out a settlement that is due. Only a tick is judged,
+// since only that shows that a majority has reported in the leader's term.
+func (c *checker) checkSettled(b *chain.Block, m *model) {
+	if b.Tick && m.unsettled {
+		c.report(SlowSettlement, b.Height, "it is a tick, and leaves out a settlement for which every elector has voted")
+	}
+}
