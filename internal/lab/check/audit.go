@@ -113,6 +113,11 @@ func (c *checker) audit() settlements {
 			c.sell(all[sale.Epoch], sale, b.Height)
 		}
 		c.checkSold(all[o.Epoch], b.Height)
+		for _, won := range o.Confirmations() {
+			if won.Settled() { // A settlement takes effect at once, and a game's win only at the block's end.
+				confirmed = won.Epoch
+			}
+		}
 		for _, p := range o.Payouts {
 			if p.Epoch > confirmed {
 				c.report(PaidEarly, b.Height, "withdrawal %d of epoch %d was settled before that epoch was confirmed", p.Number, p.Epoch)
