@@ -19,7 +19,9 @@ type Vote struct {
 
 // VotedEpoch is what a vote says of one epoch.
 type VotedEpoch struct {
-	Inputs Hash // See InputsDigest.
+	// Inputs is as InputsDigest gives it, or zero if the seat only repeats an end that it was told is confirmed.
+	// A ledger in which the epoch is pending refuses the second kind.
+	Inputs Hash
 	End    StateRoot
 }
 

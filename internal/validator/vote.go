@@ -33,6 +33,9 @@ func (f *follower) vote(truths []*truth, covered bool) chain.Vote {
 
 // voteOnConfirmed is for the newest confirmed epoch whose end it holds. That settles nothing, but it shows how far the validator
 // has come. Without it a seat with an empty bucket could never get back, if the others always settled before it had voted.
+//
+// The validator may have that end only on a head's word, and a head may be a thief's. So the vote names no inputs, and
+// therefore cannot count in a ledger where the epoch is still pending.
 func (f *follower) voteOnConfirmed() chain.Vote {
 	a, newest := f.agenda, uint64(0)
 	for epoch := range f.states {
@@ -44,6 +47,5 @@ func (f *follower) voteOnConfirmed() chain.Vote {
 	if newest == 0 || !known {
 		return chain.Vote{}
 	}
-	voted := chain.VotedEpoch{Inputs: chain.InputsDigest(said.terms.Name(f.options.Seat.Chain), said.inbox.Root), End: f.states[newest].Root()}
-	return chain.Vote{First: newest, Start: said.start, Epochs: []chain.VotedEpoch{voted}}
+	return chain.Vote{First: newest, Start: said.start, Epochs: []chain.VotedEpoch{{End: f.states[newest].Root()}}}
 }

@@ -25,7 +25,7 @@ type Executed struct {
 func (c *Client) BackEpochs(epochs []Executed) { c.BackAndVote(epochs, chain.Vote{}) }
 
 // BackAndVote is BackEpochs with a vote, or with none if that is zero. A vote can settle its epochs at once, so an honest seat
-// votes only on what it has executed itself, or the ledger has confirmed.
+// names an epoch's inputs only if it has executed them itself.
 func (c *Client) BackAndVote(epochs []Executed, vote chain.Vote) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -124,7 +124,11 @@ func (m *model) checkFit(v chain.Vote) *breach {
 	}
 	for i, said := range v.Epochs {
 		epoch := v.First + uint64(i)
-		if said.Inputs != m.inputsOf(epoch) || epoch <= m.confirmed && said.End != m.outboxes[epoch-1].end {
+		fits := said.Inputs == m.inputsOf(epoch)
+		if epoch <= m.confirmed {
+			fits = (fits || said.Inputs == chain.Hash{}) && said.End == m.outboxes[epoch-1].end
+		}
+		if !fits {
 			return broke(WrongTally, "it gives epoch %d other inputs or another end than the ledger's", epoch)
 		}
 	}

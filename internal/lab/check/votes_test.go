@@ -49,11 +49,11 @@ func (w *voters) vote(first, last uint64, version int) chain.Vote {
 	}
 	for epoch := max(first, 1); epoch <= last; epoch++ {
 		said := chain.VotedEpoch{End: w.outbox(epoch, pick(w.twins, 0, version)).claim.End}
-		if epoch < m.open.epoch {
+		if epoch < m.open.epoch && w.random.IntN(20) > 0 {
 			said.Inputs = m.inputsOf(epoch)
 		}
 		if epoch <= m.confirmed {
-			said.End = m.outboxes[epoch-1].end
+			said = chain.VotedEpoch{Inputs: pick(w.twins, said.Inputs, chain.Hash{}), End: m.outboxes[epoch-1].end}
 		}
 		v.Epochs = append(v.Epochs, said)
 	}

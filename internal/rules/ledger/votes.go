@@ -97,6 +97,8 @@ func readVote(v view, vote chain.Vote) (given Voter, _ chain.Reason) {
 	}
 	for i, voted := range vote.Epochs {
 		switch e, _ := v.Epoch(vote.First + uint64(i)); {
+		case e.Number <= confirmed && voted == chain.VotedEpoch{End: e.End}: // It has no inputs, so it only repeats the ledger's end.
+			given.Voted = e.Number
 		case voted.Inputs != v.InputsOf(e.Number), e.Number <= confirmed && voted.End != e.End:
 			return Voter{}, chain.BadProof
 		case e.Number <= confirmed:

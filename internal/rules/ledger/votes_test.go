@@ -170,6 +170,7 @@ func TestATallyIsHeldToTheLedgersOwnInputsAndKeys(t *testing.T) {
 		{chain.Early, func(v *chain.Vote) { v.Epochs = append(v.Epochs, v.Epochs[0]) }},
 		{chain.BadProof, func(v *chain.Vote) { v.Start[0]++ }},
 		{chain.BadProof, func(v *chain.Vote) { v.Epochs[1].Inputs[0]++ }},
+		{chain.BadProof, func(v *chain.Vote) { v.Epochs[0].Inputs = chain.Hash{} }}, // bug 3180
 	} {
 		v := w.ballot(1, truth, truth)
 		c.change(&v)
