@@ -1,5 +1,6 @@
 # Cursors, receipts and a watcher's log name their history
 
+[Testing this](breaking-vouching-and-histories.md) showed that a higher era does not settle which receipt is the later.
 This replaces the rules of [cursors.md](cursors.md), and the watcher's `unbroken` in [ends-of-pruned-epochs.md](ends-of-pruned-epochs.md).
 
 **The problem.** A restore undoes blocks, and others take their heights. Three parts of the system each had their own test for that, and each took a height or an era for a history.

@@ -1,5 +1,7 @@
 # Who vouches
 
+[Testing this](breaking-vouching-and-histories.md) changed when a provider stops, and what a new watcher must say under a trusted guest.
+
 **The problem.** Nine bugs had one cause: "no alarm" was taken for "checked". Five places each decided whether money might be risked. They were the provider's quotes, the watcher's and the validator's status, and the Go and TypeScript clients.
 Each reasoned from `ready`, `checking` and an empty `alarm`, and each round of fixes had added a case. All of these were seen on real processes of `fb3032d8`, but for 2253, 2501 and 2801, which had marked tests.
 
