@@ -55,13 +55,8 @@ func (c *callCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wallet
 	if c.DryRun {
 		return w.TryCall(ctx, call, c.As)
 	}
-	if !c.App.IsZero() {
-		if call, err = w.Estimated(ctx, call, estimate); err != nil {
-			return err
-		}
-	}
 	w.FeeFromKestrel = c.FeeFromKestrel
-	return w.Call(ctx, call, c.As)
+	return w.Call(ctx, call, estimate, c.As)
 }
 
 type readCmd struct {

@@ -61,6 +61,8 @@ func TestUsersOfApplicationsAreToldTheTruthAcrossAmendments(t *testing.T) {
 		s.amend("--set move_fee=2")
 		s.crash(s.chain.Watchers[0], true)
 		s.crash(s.chain.Validators[0], true)
+		s.amend("--kernel")
+		s.awaitBlocks(8)
 	})
 	s.judge()
 }

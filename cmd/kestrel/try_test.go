@@ -53,3 +53,20 @@ func TestFeedsShowWhatAnApplicationPaysAndCallsShowItsEvents(t *testing.T) {
 	term.run(`kestrel feed --key waiter.key`, "+$7.00")
 	term.run(`kestrel withdraw --key waiter.key 7.00 --wait`, "The money is in the recipient's account")
 }
+
+// The application is cheap to call once, and dear ever after.
+func TestTheRetryOfACallReportsItWhateverADryRunNowSays(t *testing.T) { // bug 3122
+	needs.Program(t, appbuild.Compiler)
+	term := startKernel(t)
+	must(t, os.WriteFile(filepath.Join(term.dir, "dear.c"), []byte(`#include "kestrel.h"
+		static enum status on_call(const struct call *call) {
+			for (volatile uint64_t i = 0; i < 10000 * scratch[0]; i++);
+			return answer(++scratch[0]);
+		}`), 0o600))
+	call := `kestrel call --app ` + term.run(`kestrel app build dear.c >/dev/null && kestrel app deploy dear.app --json | jq -r .id`)
+	term.run(call+` --reference first`, "Result: 1")
+	term.run(call+` --reference first`, "Result: 1")
+	term.run(`curl -sS --json "$(`+call+` --reference first --print)" "${KESTREL_REPLICAS%%,*}/kestrel.v1.Ledger/Submit"`, "duplicate")
+	term.fail(call+` --reference second`, "sent nothing", "needs much fuel")
+	term.run(call+` --reference second --allowance 8000000`, "Result: 2")
+}

@@ -37,8 +37,15 @@ func (n Notation) show(data []byte) string {
 }
 
 // Call is Send for a call, and adds the result that every watcher gives. That of a rejected call is a text that says why.
-func (w *Wallet) Call(ctx context.Context, call chain.Call, as Notation) error {
-	return w.send(ctx, call, w.atTheGoingRate, func(receipt chain.Receipt) error {
+func (w *Wallet) Call(ctx context.Context, call chain.Call, e Estimate, as Notation) error {
+	// Only a call that is yet to be made is tried. A dry run of one that has been made is of a second call, which may cost anything.
+	deliver := func(ctx context.Context, j *job) (_ chain.Receipt, err error) {
+		if j.move, err = w.estimated(ctx, j.status, call, e); err != nil {
+			return w.unlessSaved(ctx, j, j.stopped(err))
+		}
+		return w.atTheGoingRate(ctx, j)
+	}
+	return w.send(ctx, call, deliver, func(receipt chain.Receipt) error {
 		v := w.verdictOn(ctx, receipt.ID)
 		text := savedIn(receipt) + v.why() + "\n"
 		if v.answer == nil {

@@ -23,19 +23,15 @@ const (
 // Estimate says which parts of a call its sender has left to a dry run.
 type Estimate struct{ Allowance, Room bool }
 
-// Estimated fills those in. A dry run that fails does not stop the call, because the command may
-// be the retry of one that has succeeded. Neither part changes the move's id, so it is still made once.
-func (w *Wallet) Estimated(ctx context.Context, call chain.Call, e Estimate) (chain.Call, error) {
-	if !e.Allowance && !e.Room {
+// estimated fills those in. Neither changes the move's id, so it is still made once.
+// A dry run that fails does not stop the call, because that is only a watcher's word.
+func (w *Wallet) estimated(ctx context.Context, status *api.StatusResponse, call chain.Call, e Estimate) (chain.Call, error) {
+	if call.App.IsZero() || !e.Allowance && !e.Room {
 		return call, nil
-	}
-	status, err := w.checkChain(ctx)
-	if err != nil {
-		return call, sentNothing(err)
 	}
 	if status.Constants.Chain().Kernel() {
 		if _, err := w.application(ctx, call.App); err != nil {
-			return call, sentNothing(err)
+			return call, err
 		}
 	}
 	trial, err := w.try(ctx, status, call)
@@ -54,8 +50,8 @@ func (w *Wallet) Estimated(ctx context.Context, call chain.Call, e Estimate) (ch
 	}
 	if e.Allowance {
 		if call.Allowance = client.AllowanceAfter(trial, status.Constants.Chain()); call.Allowance > mostEstimatedAllowance {
-			return call, sentNothing(fmt.Errorf("a watcher says that this call needs much fuel, which takes %d fees; to pay those, add --allowance %d",
-				chain.Units(call), call.Allowance))
+			return call, fmt.Errorf("a watcher says that this call needs much fuel, which takes %d fees; to pay those, add --allowance %d",
+				chain.Units(call), call.Allowance)
 		}
 	}
 	return call, nil
