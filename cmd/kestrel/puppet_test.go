@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/appbuild"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -56,7 +58,9 @@ func TestUsersOfApplicationsAreToldTheTruthAcrossAmendments(t *testing.T) {
 		p.Constants, p.Capital, p.Trial = devnet.Constants, 1000_00, new(true)
 	}))
 	s.play(func() { s.amend("--kernel") })
+	s.approveAmendment()
 	s.deploy()
+	soldBefore := len(s.sold)
 	s.play(func() {
 		s.amend("--set move_fee=2")
 		s.crash(s.chain.Watchers[0], true)
@@ -64,7 +68,9 @@ func TestUsersOfApplicationsAreToldTheTruthAcrossAmendments(t *testing.T) {
 		s.amend("--kernel")
 		s.awaitBlocks(8)
 	})
-	s.judge()
+	if s.judge(); len(s.sold) == soldBefore {
+		t.Error("no provider has bought under the kernel")
+	}
 }
 
 // The watcher and the providers keep their disks, and the lost applications' numbers go to others.
@@ -227,11 +233,11 @@ func (s *show) randomCall(from uint64) chain.Call {
 }
 
 func (s *show) sell(user int, amount uint64) {
-	provider := client.DialProvider(s.chain.Providers[rand.N(len(s.chain.Providers))].API)
-	defer provider.Close()
+	buyer := client.DialProvider(s.chain.Providers[rand.N(len(s.chain.Providers))].API)
+	defer buyer.Close()
 	receipt, err := s.client.SellOnce(s.ctx, s.users[user], fmt.Sprint(rand.Uint64()), chain.KeyOf(s.users[user]), client.FastExit{
 		Chain: s.status.ChainID(), Constants: s.status.Constants.Chain(), Seller: chain.Account(s.first) + chain.Account(user),
-		Amount: amount, Providers: []*client.Provider{provider},
+		Amount: amount, Providers: []*client.Provider{buyer},
 	})
 	if s.mu.Lock(); err == nil {
 		s.sold = append(s.sold, receipt.ID)
@@ -289,6 +295,15 @@ func (s *show) whileReplicasStop(script string) {
 func (s *show) amend(flags string) {
 	s.run(`rm -f a.json; kestrel amend propose a.json ` + flags + `; kestrel amend sign a.json --key authority.key; kestrel amend announce a.json --wait
 		while [[ $(kestrel status) == *Amending* ]]; do sleep 0.2; done`)
+}
+
+func (s *show) approveAmendment() {
+	now, err := s.client.Status(s.ctx)
+	must(s.t, err)
+	constants := strings.Join(provider.ConstantsToApprove(s.status.Constants.Chain(), now.Constants.Chain()), `", "`)
+	for _, d := range s.chain.Providers {
+		s.restart(d, fmt.Sprintf(`approved_guests = [%s]\napproved_constants = ["%s"]\n`, s.run("jq .terms.guest a.json"), constants))
+	}
 }
 
 // retry returns the first failure if the test's time ends before a success.
