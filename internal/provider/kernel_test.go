@@ -104,6 +104,25 @@ func TestAWatcherSaysWhatEachCallDidAndRaisesNoAlarm(t *testing.T) {
 	}
 }
 
+func TestAnOrdinaryCallIsTriedWhileLongTrialsQueue(t *testing.T) { // bug 3123
+	w := newWorldOf(t, guest.Kernel(), withKernel)
+	e := w.executor(w.block(alice), w.start)
+	app, loop := w.deploy(e, forwarder()), w.deploy(e, samples.Loop())
+	try := func(id chain.AppID) (apps.Trial, error) {
+		known, _ := w.ledger.Application(id)
+		d := deployed{view: view{kestrel: e.kestrel}, number: known.Number}
+		return d.try(t.Context(), chain.Call{App: id, Allowance: 1 << 20, Limit: 30}, 0, 2)
+	}
+	if trial, err := try(loop); err != nil || trial.Status != abi.OutOfFuel || trial.Fuel < 1<<20 {
+		t.Errorf("the loop gives %+v, %v", trial, err)
+	}
+	trying <- struct{}{}
+	defer func() { <-trying }()
+	if trial, err := try(app); err != nil || string(trial.Result) != "hello" {
+		t.Errorf("it gives %+v, %v", trial, err)
+	}
+}
+
 // Each faulty kernel skips one addition or subtraction of registers. A watcher must notice all that change the sum.
 func TestAWatcherNoticesEveryCentThatAKernelMakesOrLoses(t *testing.T) {
 	noticed := map[string]int{}

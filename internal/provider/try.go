@@ -22,7 +22,11 @@ import (
 // mostPayments bounds the balances that an answer lists.
 const mostPayments = 100
 
-// trying has room for one trial in the whole process, so strangers' trials can take only one core from the executor.
+// briefSteps are enough for most calls, and take a few milliseconds. A trial gets them in its
+// caller's own turn at the port, so nobody can keep others' trials waiting by asking for many.
+const briefSteps = 1 << 18
+
+// trying has room for one longer trial in the whole process, so those can take only one core from the executor.
 var trying = make(chan struct{}, 1)
 
 // deployed is an application in a view that holds all that was saved when a request began.
@@ -104,25 +108,38 @@ func (w watcher) Try(ctx context.Context, r *api.TryRequest) (*api.TryResponse, 
 	if least := call.LeastAllowance(); uint64(call.Allowance) < least || uint64(call.Allowance) > most {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("this call's allowance must be from %d to %d", least, most))
 	}
+	daemon.Dear(ctx)
 	status, err := askAside(ctx, w.feeds.Status)
 	if err != nil {
 		return nil, errBusy()
 	}
+	trial, err := d.try(ctx, call, chain.Account(r.From), int(status.Accounts))
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot try the call just now: %w", err))
+	}
+	return tryResponse(d, call, trial), nil
+}
+
+// try joins the queue of long trials only with a call that takes more than briefSteps.
+func (d deployed) try(ctx context.Context, call chain.Call, from chain.Account, accounts int) (trial apps.Trial, err error) {
 	// The copy has all the room that it wants, so that the answer can say how much the call needs.
 	messages := append([]chain.Message{
-		chain.BlockMessage(d.height+1, int(status.Accounts), time.Now().UnixMilli()), chain.RoomMessage(d.number, abi.HeapCells),
-	}, call.AppMessages(chain.Account(r.From), d.number)...)
-	trial, err := askAside(ctx, func(ctx context.Context) (trial apps.Trial, err error) {
+		chain.BlockMessage(d.height+1, accounts, time.Now().UnixMilli()), chain.RoomMessage(d.number, abi.HeapCells),
+	}, call.AppMessages(from, d.number)...)
+	err = daemon.Compute(ctx, func() error {
+		trial, err = apps.TryWithin(d.applications.memory, messages, briefSteps)
+		return err
+	})
+	if err == nil {
+		return trial, nil
+	}
+	return askAside(ctx, func(ctx context.Context) (apps.Trial, error) {
 		err = wait.Holding(ctx, trying, func() error {
 			trial, err = apps.Try(d.applications.memory, messages)
 			return err
 		})
 		return trial, err
 	})
-	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot try the call just now: %w", err))
-	}
-	return tryResponse(d, call, trial), nil
 }
 
 func tryResponse(d deployed, call chain.Call, trial apps.Trial) *api.TryResponse {

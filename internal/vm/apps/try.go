@@ -2,6 +2,7 @@ package apps
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -25,13 +26,18 @@ type Move struct {
 
 // Try runs the real kernel on some messages, of which the last is a call. It changes nothing.
 func Try(m *machine.Frozen, messages []chain.Message) (Trial, error) {
+	return TryWithin(m, messages, math.MaxUint64)
+}
+
+// TryWithin is Try, but gives up after so many steps. The application still sees its whole allowance.
+func TryWithin(m *machine.Frozen, messages []chain.Message, mostSteps uint64) (Trial, error) {
 	inbox, steps := make([]chain.Hash, len(messages)), uint64(abi.EpochOverhead)
 	for i, message := range messages {
 		inbox[i], steps = message.Chunk(), steps+uint64(message.Allowance)
 	}
-	after, stored, answered := m.Try(inbox, steps)
+	after, stored, answered := m.Try(inbox, min(steps, mostSteps))
 	if !answered {
-		return Trial{}, errors.New("the kernel did not answer within the call's allowance")
+		return Trial{}, errors.New("the kernel did not answer within its steps")
 	}
 	last := uint32(len(inbox) - 1)
 	t := Trial{
