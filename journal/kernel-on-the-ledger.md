@@ -69,7 +69,7 @@ The pool's queues hold 65,536 moves each, which for deployments would be 4 GiB. 
 | 20 withdrawals a second for 60 s, with no calls | 5.9 s, 8.0 s, and at most 3 blocks |
 | the same beside 8 swaps and 8 loops, whose calls ask for 2.7 million steps a second of the 2.1 that there are | 6.2 s, 8.0 s, and at most 3 blocks |
 
-Each is one run, with 1,000 accounts. We did not find out why 144 swaps failed, or whether the fourth block in the first row comes from the two cores. The bucket starts full, so the third run's calls had to wait only near its end.
+Each is one run, with 1,000 accounts. The 144 that failed were [most likely too small to buy a token](attacking-the-kernel.md#the-144-swaps-that-failed). We did not find out whether the fourth block in the first row comes from the two cores. The bucket starts full, so the third run's calls had to wait only near its end.
 
 `kestrel params --kernel` puts a wiped validator's return at 218 s of 240, against 202 s with the built-in guest. The heap of 48 MiB takes the place of 32 MiB of scratch. That is arithmetic: no wipe with a full heap has been run.
 

@@ -131,5 +131,5 @@ A watcher may lie, so a dry run alone can raise a call's price only to 64 fees a
 ## Not done
 
 - Events come with a call's result, and are in no feed, so nobody can yet follow all of an application's.
-- Once an application is deployed, a page of a watcher's feed spans at most 64 epochs, as under a raw guest. Reading a long history takes many pages. That needs an index of the epochs that changed each account.
+- Once an application is deployed, a page of a watcher's feed spans at most 64 epochs, as under a raw guest. Reading a long history takes many pages. That needs an index of the epochs that changed each account, which [came later](attacking-the-kernel.md#a-stranger-emptied-every-history-bug-3120).
 - The interpreter takes 22 to 45 steps an instruction, and has not been tuned.

@@ -342,6 +342,10 @@ func (s *show) judge() {
 	for _, user := range s.users {
 		s.judgeAccount(m, chain.KeyOf(user), height)
 	}
+	// Newcomers are seldom paid, so their feeds pass over many epochs.
+	for key := range m.indexes {
+		s.judgeFeed(m, key, s.wholeFeed(key))
+	}
 	for _, app := range s.apps {
 		read, err := s.watcher.ReadApp(s.ctx, s.status.ChainID(), app, 0, 8*puppetWords)
 		must(s.t, err)
@@ -401,7 +405,19 @@ func (s *show) judgeAccount(m *puppetModel, key chain.Key, height uint64) {
 		}
 		return nil
 	}))
-	changes := map[uint64]int64{}
+	s.judgeFeed(m, key, events)
+}
+
+func (s *show) wholeFeed(key chain.Key) (events []*api.Event) {
+	for page := (&api.FeedResponse{More: true}); page.More; events = append(events, page.Events...) {
+		request := &api.FeedRequest{Key: key.String(), Cursor: page.Cursor}
+		must(s.t, s.retry(func() (err error) { page, err = s.watcher.Feed(s.ctx, request); return err }))
+	}
+	return events
+}
+
+func (s *show) judgeFeed(m *puppetModel, key chain.Key, events []*api.Event) {
+	index, changes := m.indexes[key], map[uint64]int64{}
 	for _, e := range events {
 		switch e.Kind {
 		case api.EventKind_EVENT_KIND_DEPOSIT:
