@@ -1,6 +1,6 @@
 # Bug 2560: after a power cut, payouts wait a window though every seat signs
 
-Open. It breaks P83, which promises a payout in 4 to 8 s.
+Open. It breaks P83, which promises a payout in 4 to 8 s. [A design with witnesses](../witnesses.md) holds in a model, and is not built yet.
 
 **Found by** the lead developer, comparing the cost of [bug 2013's fix](bug-2013-old-images-with-no-flag.md) with the frozen promises.
 
