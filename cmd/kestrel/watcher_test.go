@@ -141,7 +141,7 @@ func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 	if b, err := client.DialWatcher(addr).Balance(term.ctx, status.ChainID(), 0); err == nil {
 		t.Errorf("it could not know that this was current: %v", b)
 	}
-	samples := daemontest.Samples{"chain": status.Chain, "epoch": 1, "key": chain.Key{1}, "length": 8}
+	samples := daemontest.Samples{"chain": status.Chain, "epoch": 1, "key": chain.Key{1}, "length": 8, "app": chain.Hash{1}}
 	for _, addr := range []string{addr, term.chain.Providers[0].API, term.chain.Validators[0].API} {
 		new(daemontest.Stranger).CallEveryProcedure(t, addr, 20, samples, "/", "/wallet", "/readyz", "/explorer/overview")
 		new(daemontest.Stranger).ExpectNoneStuck(t, addr)
