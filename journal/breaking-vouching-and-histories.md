@@ -49,7 +49,9 @@ Not tried: images with memory, clocks that are set back, a disk that is short bu
 ## What is left as it was
 
 - A replica prunes whole files, so it can keep some epochs from before its oldest state. We saw up to 27. No watcher checks those, and its `trusted_epoch` says so.
-- `trusted_guest` goes by the guest in force, so money that a replaced raw guest made is seen only by a watcher.
+- `trusted_guest` goes by the guest in force, so money that a replaced raw guest made is seen only by a watcher. That is bug 3155, and its test is marked.
+  The cure is to trust the built-in guest only on a chain that has had no raw one. The kernel could still be trusted, since the move to it asks a watcher.
+  It was not made, because it was decided that a deposit under the built-in guest needs no watcher, and such a chain would need one until it took the kernel.
 - After a restore with the flag, `--roster` refuses the receipts of blocks that survived too. That is as documented, and a new receipt is the remedy.
 
 ## The fault tests that those two changes edited

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -199,5 +200,18 @@ func TestANewWatcherOfAPrunedChainStopsOnlyDepositsUnderARawGuest(t *testing.T) 
 				c.run("kestrel deposit 2", "Saved in block")
 			}
 		})
+	}
+}
+
+func TestNothingIsDepositedWhileMoneyThatAReplacedGuestMadeIsUncovered(t *testing.T) {
+	bug, elf := known.Bug(t, 3155), guesttest.Faulty(t, abi.RefundContract)
+	term := startChainWith(t, func(p *setup.Plan) { p.Guest, p.Constants.UnbondBlocks = elf, 10 })
+	c := faultyChain{terminal: term, ledger: term.ledger()}
+	c.send(term.secret(setup.TreasuryKey), guesttest.Mint.Call(500_00, 0))
+	c.run(`kestrel amend propose a.json --built-in-guest; kestrel amend sign a.json --key authority.key; kestrel amend announce a.json
+		while [[ $(kestrel status) == *Amending* ]]; do kestrel deposit 0.01 --anew --despite-alarm; done`) // An empty epoch would never close.
+	c.exits(1, "kestrel deposit 1", "nothing was deposited", "owes more than the escrow holds")
+	if stdout, stderr, _ := c.try("kestrel deposit 2 --watchers= --providers="); strings.Contains(stdout+stderr, "Saved in block") {
+		bug.Errorf("the deposit is saved")
 	}
 }
