@@ -289,7 +289,7 @@ class Faults:
             self.record.event('vouched', node=watcher.name, epoch=status['trusted_epoch'], doubt=status['doubt'])
             watcher.settings['trust_up_to'] = status['trusted_epoch']
             self.hold('restart', watcher, 0)
-        for provider in self.c.providers * bool(self.c.pruning):  # Under a raw guest, a wiped one cannot tell whether it lost money in pruned epochs.
+        for provider in self.c.providers * bool(self.c.pruning and self.c.guest):  # Under a raw guest, a wiped one cannot tell whether it lost money in pruned epochs.
             why = self.users.call(provider, 'Provider/Book').get('why', '')
             if asked := re.search(r'may have lost money in one.* accept_losses_up_to = (\d+)', why):
                 provider.settings['accept_losses_up_to'] = int(asked[1])

@@ -214,7 +214,11 @@ class Judge(Status, Upkeep, Rules):
                 continue
             self.must(f'{promise} only a bare height from after an outage of a majority is called unplaced',
                       cursor.isdigit() and 'newest_first' not in c['ask'] and int(cursor) > detail['height'] and self.may_follow_an_outage(detail['height'] + 1), c)
-            self.must(f'{promise} and the cursor that is offered for it names the same place', not detail['cursor'] or place(detail['cursor']) == place(cursor), c)
+            if detail['cursor']:
+                self.must(f'{promise} and the cursor that is offered for it names the same place', place(detail['cursor']) == place(cursor), c)
+            else:
+                age = self.heard.at(c['t'] + 1) - place(cursor)[0]
+                self.must(f'{promise} and a cursor is offered for it, unless it is older than the retention', age * self.block >= min(self.chain['retention'].values(), default=1e9), c)
 
     def may_follow_an_outage(self, height):
         """Whether a block came between the start of an outage of a majority and its mending, or was late by 10 s. Its time is when it was first heard of."""

@@ -142,11 +142,11 @@ def bare(kind, **fields):
 class CursorTest(unittest.TestCase):
     """A block takes a second. All five replicas are down after block 100, for 3 s unless the test says otherwise."""
 
-    def passes(self, cursor, outage=True, down=3, got=None, **ask):
-        j = bare(judge.Judge, constants=dict(window=100), heard=judge.rising((h + down * (h > 100), h) for h in range(300)))
+    def passes(self, cursor, outage=True, down=3, got=None, retention=None, **ask):
+        j = bare(judge.Judge, constants=dict(window=100), block=1, chain=dict(retention=retention or {}), heard=judge.rising((h + down * (h > 100), h) for h in range(300)))
         j.events['fault'] = [dict(event='fault', name='power', t=100.5, who=[f'replica{n}' for n in range(1, 6 if outage else 3)])]
         j.events['mended'] = [dict(event='mended', t=101 + down)]
-        j.failed['Ledger/Feed'] = [dict(call='Ledger/Feed', ask=dict(cursor=cursor, **ask), got=dict(error='invalid_argument') | (self.unplaced() if got is None else got))]
+        j.failed['Ledger/Feed'] = [dict(call='Ledger/Feed', t=200, ask=dict(cursor=cursor, **ask), got=dict(error='invalid_argument') | (self.unplaced() if got is None else got))]
         j.cursors()
         return not j.broken
 
@@ -157,9 +157,13 @@ class CursorTest(unittest.TestCase):
         self.assertTrue(self.passes('150', outage=False, down=11))
 
     def test_but_not_before_one_or_without_one(self):
-        self.assertFalse(self.passes('100', got=self.unplaced(cursor='')))
+        self.assertFalse(self.passes('100', got=self.unplaced(cursor='100-4294967295-1-0')))
         self.assertFalse(self.passes('150', outage=False))
-        self.assertFalse(self.passes('60', got=self.unplaced(height=50, cursor='')))
+        self.assertFalse(self.passes('60', got=self.unplaced(height=50, cursor='60-4294967295-1-0')))
+
+    def test_a_refusal_offers_a_cursor_unless_its_block_may_be_pruned(self):
+        for retention, sound in (None, False), (dict(replica1=60), False), (dict(replica1=40), True):
+            self.assertEqual(self.passes('150', got=self.unplaced(cursor=''), retention=retention), sound, retention)
 
     def test_nor_newest_first_nor_as_undone_nor_with_another_place(self):
         self.assertFalse(self.passes('150', newest_first=True))

@@ -372,12 +372,14 @@ class Users(Client):
         for key, (cursor, failed) in cursors.items():
             node = random.choice(nodes)
             a = self.call(node, method, {'key': key, 'cursor': cursor, 'limit': random.choice([2, 20, 100])})
+            if 'unplaced' in a and not a['unplaced']['cursor']:  # This node has pruned that block.
+                a = dict(error='out_of_range')
             if 'error' not in a:
                 cursors[key] = a[random.choice(['cursor', 'resume'])], set()
             elif a['error'] in ('data_loss', 'out_of_range') and len(failed | {node}) == len(nodes):
                 cursor = self.status['cursor']
                 cursors[key] = random.choice([cursor, cursor.split('-')[0]]), set()
-            elif a.get('unplaced', {}).get('cursor'):
+            elif 'unplaced' in a:
                 cursors[key] = a['unplaced']['cursor'], set()
             elif a['error'] in ('data_loss', 'out_of_range'):
                 failed.add(node)
