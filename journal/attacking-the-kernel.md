@@ -68,6 +68,11 @@ With 300 epochs, the newest page was empty for every account before, and now hol
 The drill `swaps` buys for 2 to 100 cents, which raises the token's price from 1 cent to 3.6. A purchase of 2 or 3 cents then gets no token, and the swap rejects it.
 The swap's arithmetic alone, on five such loads, rejected 103 to 142. We did not read the drill's own verdicts.
 
+## Left as it is
+
+On a pruned chain, a wiped watcher can execute only from the oldest state that the replicas keep, which may lie some epochs after their oldest block. An application could have paid anyone in those epochs.
+So a feed that starts before that state fails with `data_loss` for every account, where under the built-in guest it fails only for those with a message there. We saw that with a retention of one second. The answer is honest, and a watcher that was running lists the payment.
+
 ## Not tried
 
-A wipe with a full heap over a slow link or beside lies; a notice while calls hold the guard at 5/8; deployments in a flood of the public port; and a pruned chain with applications.
+A wipe with a full heap over a slow link or beside lies; a notice while calls hold the guard at 5/8; deployments in a flood of the public port; and spans of 4,096 epochs or more.
