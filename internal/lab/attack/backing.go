@@ -38,11 +38,12 @@ func (a *Attacker) backing(w way) (b seatwire.Backing) {
 	return b
 }
 
-// endorsement is the span that a seat signs for the oldest pending epoch. A liar signs the truth unless the epoch is attacked.
+// endorsement is the span that a seat signs for a pending epoch. A liar signs the truth unless the epoch is attacked.
 func (a *Attacker) endorsement(signer int, p *pendingEpoch) (_ chain.Span, signs bool) {
 	c := p.campaign
 	if signer >= firstStandIn {
-		return p.Truth, a.standIns[signer-firstStandIn].signs(p.closedAt, a.clock.Elapsed(), c.lastCall(c.game.Ticks()))
+		lastCall := c.game != nil && c.lastCall(c.game.Ticks())
+		return p.Truth, a.standIns[signer-firstStandIn].signs(p.closedAt, a.clock.Elapsed(), lastCall)
 	}
 	for _, s := range c.squads {
 		if !s.uses(Endorse) || !slices.Contains(s.members, signer) {

@@ -20,7 +20,8 @@ type Pending struct {
 	Epoch     uint64
 	Constants chain.Constants
 	Truth     chain.Span
-	Game      *game.Game // It builds on true claims alone, and is nil until the epoch before has its own.
+	End       chain.StateRoot // the true one
+	Game      *game.Game      // It builds on true claims alone, and is nil until the epoch before has its own.
 }
 
 // pendingEpoch is guarded by the attacker's lock.
@@ -31,6 +32,8 @@ type pendingEpoch struct {
 	claims   uint32        // in all its games, and so the next serial
 	next     uint64        // the id of the game that builds on its true claim, once that is made
 	winner   string        // Only the recorded epoch has this address, since the attacker knows none of its games.
+
+	afterLastClaim uint64 // the id of the game that builds on the last claim in its true game
 }
 
 // followContinuous executes and takes each block after the close of the recorded epoch.
@@ -80,7 +83,7 @@ func (a *Attacker) closeEpoch(b *chain.Block, t *truth) *campaign {
 	})
 	c := newCampaign(t.terms.Constants, b, a.squadsOf(t.epoch), a.ours)
 	c.truth, c.close.Start = t, t.Inputs().Start
-	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span}, campaign: c, closedAt: a.clock.Elapsed()})
+	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span, End: t.end.Root()}, campaign: c, closedAt: a.clock.Elapsed()})
 	return c
 }
 
@@ -88,8 +91,11 @@ func (a *Attacker) closeEpoch(b *chain.Block, t *truth) *campaign {
 func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []order, err error) {
 	a.height = b.Height
 	for _, e := range b.Entries {
-		if claim, ok := e.Move.(chain.Claim); ok {
-			a.countClaim(e.Sender, claim)
+		switch move := e.Move.(type) {
+		case chain.Claim:
+			a.countClaim(e.Sender, move)
+		case chain.Settlement:
+			a.countSettlement(move)
 		}
 	}
 	for i, p := range a.line[1:] {
@@ -111,6 +117,7 @@ func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []ord
 		}
 		a.line, a.decided = slices.Delete(a.line, 0, 1), won.Epoch
 		c := a.line[0].campaign
+		won.Span = a.line[0].spanOf(won)
 		if last = append(last, c.stamp(c.decided(&won))...); won.Span != c.truth.span {
 			return pending, last, a.standDown()
 		}
@@ -173,6 +180,9 @@ func (a *Attacker) countClaim(sender chain.Key, claim chain.Claim) {
 		p.claims++
 	}
 	inTrueGame := p.Game != nil && p.Game.Epoch() == claim.Epoch
+	if inTrueGame {
+		p.afterLastClaim = next
+	}
 	member, ours := a.ours[sender]
 	switch tip := a.branches[member]; {
 	case claim.Span == p.Truth && p.next == 0 && (inTrueGame || p.campaign == nil && sender.String() == p.winner):

@@ -90,7 +90,15 @@ func (s *seats) back() {
 // backOne sends nothing new if nothing has changed, since a seat may send only a few backings.
 func (s *seats) backOne(w way) {
 	client, b := s.clients[w], s.backing(w)
-	if client == nil || slices.Equal(b.Nodes, client.backed.Nodes) && slices.Equal(b.Epochs, client.backed.Epochs) {
+	if client == nil {
+		return
+	}
+	// With nothing new to vote on, the last vote stands. It still counts once its epochs are confirmed.
+	b.Vote = client.backed.Vote
+	if vote := s.vote(w); vote.Valid() && (vote.First != b.Vote.First || !slices.Equal(vote.Epochs, b.Vote.Epochs)) {
+		b.Vote = seatwire.SignedVote{Vote: vote, Signature: vote.Sign(s.chain, s.keys[w.signer].secret)}
+	}
+	if slices.Equal(b.Nodes, client.backed.Nodes) && slices.Equal(b.Epochs, client.backed.Epochs) && b.Vote.Signature == client.backed.Vote.Signature {
 		return
 	}
 	for _, e := range b.Epochs {

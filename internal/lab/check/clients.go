@@ -145,7 +145,7 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 	for _, b := range c.blocks {
 		for _, e := range b.Entries {
 			id := e.ID(c.id)
-			if kind := e.Move.Kind(); !kind.Game() || !kind.Leaders() && !given[record.GivenBy(e.Sender, e.Move)] {
+			if kind := e.Move.Kind(); !kind.Game() || !kind.Leaders() && !c.earlyPage(b, e) && !given[record.GivenBy(e.Sender, e.Move)] {
 				c.checkFate(b.Height, e, fates[id])
 			}
 			c.time(&t, e, fates[id], applied[id])

@@ -65,3 +65,8 @@ func (c *checker) checkSettled(b *chain.Block, m *model) {
 		c.report(SlowSettlement, b.Height, "it is a tick, and leaves out a settlement for which every elector has voted")
 	}
 }
+
+// earlyPage reports whether an entry is a page that the leader has asked for ahead of its settlement, and so has no sender.
+func (c *checker) earlyPage(b *chain.Block, e chain.Entry) bool {
+	return e.Move.Kind() == chain.KindPayPage && e.Sender == chain.Key{} && c.playedAt(b.Height).VoteTicks > 0
+}

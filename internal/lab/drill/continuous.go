@@ -92,7 +92,7 @@ func (d *director) observeGames(b *chain.Block, pending []attack.Pending) {
 			f.games[epoch.Epoch] = p
 		}
 		p.game = epoch.Game
-		d.observeGame(b, p)
+		d.observeGame(b, p, epoch.End)
 		if p.claimed() {
 			disputed += p.disputed(p.game.Root(p.truth))
 		}
@@ -109,10 +109,13 @@ func (d *director) observeGames(b *chain.Block, pending []attack.Pending) {
 	}
 }
 
-func (d *director) observeGame(b *chain.Block, p *dispute) {
+func (d *director) observeGame(b *chain.Block, p *dispute, trueEnd chain.StateRoot) {
 	for _, won := range b.Outcome.Confirmations() {
 		if won.Epoch == p.Epoch {
 			p.confirmed, p.winner = b.Height, won.Span
+			if won.Settled() && won.End == trueEnd { // Votes confirm no span.
+				p.winner = p.truth
+			}
 			delete(d.flow.games, p.Epoch)
 		}
 	}
