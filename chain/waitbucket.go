@@ -8,8 +8,8 @@ import (
 // Voting reports whether epochs are settled by the seats' votes, in place of rolls and agreements. See docs/votes.md.
 //
 // Votes pay a block sooner, and make a seat that is stuck cost users one window in all, and not one for each withdrawal.
-// They are off unless vote_ticks is set, because no drill's liars vote yet, and the operators' tools know nothing of
-// buckets. Turn them on, with a grace of 30, once both are done. See journal/votes.md.
+// They are off unless vote_ticks is set, because the operators' tools know nothing of buckets, and no drill has
+// played them at full size. Turn them on, with a grace of 30, once both are done. See journal/votes.md.
 func (c Constants) Voting() bool { return c.VoteTicks > 0 && c.Has(Votes) }
 
 // ErrVotesNeedATrial is how the commands that found and amend a chain keep votes off for real money. No rule does.

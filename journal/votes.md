@@ -1,5 +1,7 @@
 # Settling by votes, with a bucket of waiting
 
+[A second reading](attacking-votes.md) has since added the checker's model and drills, and mended two faults.
+
 **State:** built, and off unless `vote_ticks` is set, which only a trial may do. [docs/votes.md](../docs/votes.md) has the rules. The last section here says what is missing.
 
 ## The problem
