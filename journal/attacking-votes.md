@@ -48,7 +48,7 @@ The 41 ticks run until the vote is in a block, and getting there may take 2 to 4
 
 ## What held
 
-A drill's liars and stand-ins now vote. These ran once each on real processes, on two cores of a crowded machine, and the checker judged them.
+A drill's liars and stand-ins now vote. These ran once each, and `votes-small` twice, on real processes, on two cores of a crowded machine, and the checker judged them.
 
 | run | result |
 |---|---|
@@ -57,6 +57,7 @@ A drill's liars and stand-ins now vote. These ran once each on real processes, o
 | `agree-small` with votes | Every promise held. The dead seat cost 51 blocks once. |
 | `ambush-small` with votes, and a window of 90 | The checker found nothing, against 105 false claims. **The drill failed,** since its load ended before the last attack had its epochs. Its closes were further apart than that scenario plans for. |
 | a seat's rekey, a replica's rekey, a join and a leave, a new guest with a wipe, votes off and on again, three replicas killed at once, and a rolling restart | Every promise held. After the outage nothing was settled for a window. |
+| a devnet whose five replicas all got old disks back, while the validator kept its newer one | The checker passed the restored chain. The first withdrawals waited a window. |
 | `ambush-control` with votes and five liars | The theft was settled and paid, and the checker said so. |
 
 With votes off, on editions 4 and 5, a tally or a settlement is refused in an envelope, at intake and as the leader's entry, and leaves the same block and snapshot. A replica pools no vote from a seat or a peer.
@@ -69,4 +70,4 @@ These were only read, and no flaw was found:
 - **A later epoch's page that a block refuses** is queued again at the next call, and is no reason to withhold a tick.
 - **Paying twice.** Early pages and the lane's share one set of marks.
 
-**Not tried:** a restore from a backup or with `--restored` on real processes; the runbook's hand-over; feeds and receipts; a short escrow; liars who give each replica another vote; 200 seats; stamps that wrap.
+**Not tried:** a restore by `recover`, or with `--restored`; the runbook's hand-over; feeds and receipts; a short escrow; liars who give each replica another vote; 200 seats; stamps that wrap.
