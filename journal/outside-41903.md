@@ -1,5 +1,7 @@
 # The outside check failed on seed 41903
 
+[A later entry](mending-the-outside-check.md) traces each of these.
+
 It ran at `670c1764`, on 13 cores of its own. Four chains and one episode failed. None is wholly traced, so each may be a fault of the product or of the check. None has a marked test.
 Many fixes had come since the last whole run.
 

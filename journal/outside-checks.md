@@ -2,6 +2,31 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## The check of 8169e04b
+
+It was run once, to its end, in 38 minutes. **It passed:** all 16 chains and four episodes, with 681 faults and 1,896,660 recorded calls. All 856 planted errors were caught, and both controls' lies won.
+The seed, 41903, was not new. It is the one that had failed, and [the check had been mended](mending-the-outside-check.md) for it. Whoever ran it had written none of the bridge.
+
+It had 8 cores for its first 9 minutes and then 16, on a machine whose other cores were busy. The longest gap between blocks with no fault was 0.77 s, of 0.8, in `fifth`. In every other chain it was under 0.6 s.
+
+A second reader then made the rule for `Unplaced` stricter, and added the chain `edition0`. The 16 chains' records also pass that rule. **`edition0` has not been played.**
+
+### The plays before it
+
+Each was played once, up to three at a time on 8 cores, between `00847534` and `8169e04b`.
+
+| seed | play | outcome |
+|---|---|---|
+| 41903 | `large` | **Failed** one new rule, once: its watcher vouched while it was checking. The harness had given it a `trust_up_to` that the judge did not know of, and no longer does. |
+| 41903 | `upgraded` | No rule broke, but **the judge crashed** while planting a new error, on an answer of the old release. Once that was mended, the same record passed. |
+| 41903 | `continuous`, `ninth`, `new_guest`, `undone`, `shortfall` | Passed. |
+| 77031 | `eighth`, `large`, `new_guest` | Passed. `ninth` was not played again on this seed. |
+
+## The checks of 670c1764 and fb3032d8
+
+**Both failed.** The first had [seed 41903](outside-41903.md), and the second seed 77031 and 24 cores. In that one `ninth` and `new_guest` failed again, `eighth` crashed the harness, and a replica of `large` filled its disk.
+[Each is traced](mending-the-outside-check.md).
+
 ## The check of f82f12c9
 
 It was run once, to its end, with the new seed 20270109, in 36 minutes on 13 cores, with 709 faults. **It failed.** Fourteen of the 16 chains and all four episodes passed, and both controls' lies won.
