@@ -10,6 +10,7 @@ The seed, 41903, was not new. It is the one that had failed, and [the check had 
 It had 8 cores for its first 9 minutes and then 16, on a machine whose other cores were busy. The longest gap between blocks with no fault was 0.77 s, of 0.8, in `fifth`. In every other chain it was under 0.6 s.
 
 A second reader then made the rule for `Unplaced` stricter, and added the chain `edition0`. The 16 chains' records also pass that rule. **`edition0` has not been played.**
+Only the theme `wiped` on edition 0 and that seed, was played, at `56293f9b`. It passed, with 42 faults.
 
 ### The plays before it
 
