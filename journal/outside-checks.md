@@ -2,6 +2,17 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## Most of a check of 45817e65
+
+This had the new seed 52817, and the fixes that followed the last run. **It is not a whole run.**
+It began on 32 cores, and so with twelve plays at once. Each node's disk takes a fanotify group, of which a user has 128, so 14 of the 23 plays crashed in the harness before any node had started. `run` now starts at most ten at once, which has not been tried.
+
+| plays | outcome |
+|---|---|
+| `fifth`, `sixth`, `ninth`, `tenth`, `edition0`, `undone`, `beacons` | Started at once, and passed. Both controls' lies won. |
+| `continuous`, `amended`, `application`, `upgraded`, `large`, `repriced`, `shortfall`, `new_guest` | Crashed at the start. Played once afterwards, on 20 cores, they broke no rule. |
+| `first`, `second`, `third`, `fourth`, `seventh`, `eighth` | Crashed at the start, and were not played, for lack of time. |
+
 ## The check of 8169e04b
 
 It was run once, to its end, in 38 minutes. **It passed:** all 16 chains and four episodes, with 681 faults and 1,896,660 recorded calls. All 856 planted errors were caught, and both controls' lies won.
