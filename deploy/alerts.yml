@@ -13,7 +13,7 @@ groups:
         annotations:
           summary: The ledger has confirmed a false claim. The escrow may be being robbed.
           description: >-
-            The budgets were broken. See docs/runbook.md#a-false-claim-was-confirmed.
+            The budgets were broken. See docs/runbook/false-claim.md.
 
       - alert: LieGaining
         expr: kestrel_validator_defending == 1 and kestrel_validator_ticks_left < kestrel_validator_window_ticks * 2 / 3
@@ -154,7 +154,7 @@ groups:
         annotations:
           summary: "The defence {{ $labels.defence }} does not work on {{ $labels.instance }}. Its log says why."
           description: >-
-            A defence (docs/runbook.md#defences-that-rest-on-the-machine) does not work on that machine. Its log says why. Mend that, and
+            A defence (docs/runbook/defences.md) does not work on that machine. Its log says why. Mend that, and
             restart the node.
 
       - alert: CertificateExpiring
@@ -163,7 +163,7 @@ groups:
         annotations:
           summary: A certificate of {{ $labels.instance }} expires within three weeks. Replace it, and restart the node.
           description: >-
-            Reissue it (docs/runbook.md#the-public-port), and restart the node.
+            Reissue it (docs/runbook/public-port.md), and restart the node.
 
       # Once it has expired, Prometheus may refuse it too, and only NodeDown would fire.
       - alert: CertificateAboutToExpire
@@ -172,7 +172,7 @@ groups:
         annotations:
           summary: A certificate of {{ $labels.instance }} expires within two days, or has expired. Clients then refuse the node.
           description: >-
-            Reissue it (docs/runbook.md#the-public-port), and restart the node.
+            Reissue it (docs/runbook/public-port.md), and restart the node.
 
       - alert: ProbesLost
         expr: kestrel_ledger_probed_peers < kestrel_ledger_peers_connected or kestrel_ledger_probe_pace < 1
@@ -182,7 +182,7 @@ groups:
           summary: Probes between {{ $labels.instance }} and some replicas are lost or late. If most are, it can make no tick.
           description: >-
             For five minutes, a replica's probes to some that are running have been lost or late. Check their seat_address, and that UDP
-            passes between their seats' ports. /readyz says if a beacon (docs/runbook.md#replicas-that-share-a-site) is lacking.
+            passes between their seats' ports. /readyz says if a beacon (docs/runbook/beacons.md) is lacking.
 
       # While most replicas are down, the others lose their probes to them. That is no jam, and the stall has its own alert.
       - alert: LinkJammed
@@ -253,7 +253,7 @@ groups:
           summary: Several leaders have lately lacked their connections with the other replicas. The logs say which.
           description: >-
             One leader after another cannot be reported to, forwarded to or answered. See A slow disk or link
-            (docs/runbook.md#a-slow-disk-or-link).
+            (docs/runbook/slow-replica.md).
 
       - alert: DiskHangs
         expr: kestrel_ledger_disk_hangs == 1
@@ -279,7 +279,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damage on its disk. It mends that by itself, but the disk may be failing."
           description: >-
-            It mends itself, unless the disk refuses a file (docs/runbook.md#a-damaged-disk). If damage keeps coming, replace the
+            It mends itself, unless the disk refuses a file (docs/runbook/damaged-disk.md). If damage keeps coming, replace the
             disk.
 
       # A replica that is refilled may want an epoch that its peers have only just pruned, until it prunes that itself.
@@ -291,7 +291,7 @@ groups:
           summary: "{{ $labels.instance }} lacks old blocks that it is meant to keep, and no replica has them. Restore them from a backup, or set keep_from."
           description: >-
             A replica has lacked blocks within its retention for three hours, and no other has them. Restore them, or give them up
-            (docs/runbook.md#giving-up-a-block). That is also needed after a retention is made longer.
+            (docs/runbook/damaged-disk.md#giving-up-a-block). That is also needed after a retention is made longer.
 
       - alert: ReferencesBlocked
         expr: kestrel_ledger_references_blocked > 0
@@ -301,7 +301,7 @@ groups:
           summary: "{{ $labels.instance }} takes no named payment, since it has lost blocks that no replica has. Restore them from a backup, or set keep_from."
           description: >-
             A lost block may hold any reference, so no command can pay until the block is restored or given up
-            (docs/runbook.md#giving-up-a-block).
+            (docs/runbook/damaged-disk.md#giving-up-a-block).
 
       - alert: DiskLost
         expr: kestrel_ledger_disk_lost == 1
@@ -310,7 +310,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not yet hold all that it should, and counts as a lost disk."
           description: >-
-            It mends itself, unless the disk refuses a file (docs/runbook.md#a-damaged-disk). If damage keeps coming, replace the
+            It mends itself, unless the disk refuses a file (docs/runbook/damaged-disk.md). If damage keeps coming, replace the
             disk.
 
       # This needs no trend, so it fires on the first day, long before anyone fills the blocks.
@@ -322,7 +322,7 @@ groups:
           summary: Disputes and ordinary use could fill the disk of {{ $labels.instance }} within its retention. Raise its disk_usable_bytes to disk_needed_bytes.
           description: >-
             Give it the room that it needs, or shorten the retention
-            (docs/runbook.md#the-disk-and-its-retention).
+            (docs/runbook/retention.md).
 
       # Every replica stores the same blocks, so their disks fill together. The trend is taken over
       # six hours, which spans several of the hourly steps in which old blocks are deleted.
@@ -335,7 +335,7 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is four fifths full, or will be full within a week. Shorten its retention, or add room.
           description: >-
-            Add room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention). If kestrel_ledger_floor stands still, see
+            Add room, or shorten the retention (docs/runbook/retention.md). If kestrel_ledger_floor stands still, see
             StateNotRecorded.
 
       - alert: DiskNearlyFull
@@ -345,7 +345,7 @@ groups:
         annotations:
           summary: Less than a twentieth of the disk of {{ $labels.instance }} is free, and it stops when none is. Shorten its retention now.
           description: >-
-            Add room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention). If kestrel_ledger_floor stands still, see
+            Add room, or shorten the retention (docs/runbook/retention.md). If kestrel_ledger_floor stands still, see
             StateNotRecorded.
 
       - alert: DisksRefuseUsers
@@ -355,7 +355,7 @@ groups:
           summary: "{{ $labels.instance }} refuses users' moves, because no majority of the replicas is running with room to spare."
           description: >-
             Games, payouts and at first free withdrawals go on, in kestrel_ledger_disk_reserve_bytes. Start any replica that is down, add
-            room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention).
+            room, or shorten the retention (docs/runbook/retention.md).
 
       - alert: TwoDisksLost
         expr: sum(kestrel_ledger_disk_lost) >= 2
@@ -428,7 +428,7 @@ groups:
           summary: Nobody deposits on the word of {{ $labels.instance }}. The doubt in its Status says why.
           description: >-
             It has an alarm, is still checking past epochs, or cannot check some and needs trust_up_to
-            (docs/runbook.md#when-a-watcher-vouches).
+            (docs/runbook/watchers.md#when-a-watcher-vouches).
 
       - alert: WatcherNotReady
         expr: kestrel_watcher_ready == 0
@@ -450,7 +450,7 @@ groups:
           summary: The escrow did not pay {{ $labels.instance }} for a withdrawal that it bought, so it has stopped buying.
           description: >-
             Either a lie has won, or the guest breaks its contract. It buys again once you accept the loss
-            (docs/runbook.md#a-provider-has-lost-money).
+            (docs/runbook/provider-loss.md).
 
       # A start executes up to two epochs, at up to half a minute each.
       - alert: ProviderNotBuying

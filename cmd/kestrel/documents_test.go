@@ -19,6 +19,9 @@ import (
 func documents(t *testing.T) map[string]string {
 	paths, err := filepath.Glob("../../docs/*.md")
 	must(t, err)
+	runbook, err := filepath.Glob("../../docs/runbook/*.md")
+	must(t, err)
+	paths = append(paths, runbook...)
 	texts, markup := map[string]string{}, regexp.MustCompile(`\]\([^)]*\)|[\[*]`)
 	for _, path := range append(paths, "../../README.md", "../../SECURITY.md") {
 		text, err := os.ReadFile(path)

@@ -55,7 +55,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		}
 		if lacking := logs.LackingHistory(); lacking > 0 {
 			fmt.Printf("No replica has read block %d. If they are not still reading their disks, the copy lacks it, and commands may be unable to pay "+
-				"until you copy the whole backup again or give that block up (docs/runbook.md#giving-up-a-block).\n", lacking)
+				"until you copy the whole backup again or give that block up (docs/runbook/damaged-disk.md#giving-up-a-block).\n", lacking)
 		}
 		if !c.Yes {
 			return fmt.Errorf("nothing was signed. To go on from entry %d of replica %d, and give up any later block, add --yes", best.Index, best.Replica)

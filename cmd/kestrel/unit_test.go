@@ -21,7 +21,7 @@ func TestFoundChangesNothingOnAChainThatHasRunUnderItsUnit(t *testing.T) {
 	}
 	first := term.chain.Replicas[0]
 	first.Kill()
-	term.run("rm -r replica1/data && mkdir etc && cp -r replica1 etc/kestrel\n" + lines("docs/runbook.md", `^    (sudo sed .*/etc/kestrel/config.toml.*)$`))
+	term.run("rm -r replica1/data && mkdir etc && cp -r replica1 etc/kestrel\n" + lines("docs/runbook/settings.md", `^    (sudo sed .*/etc/kestrel/config.toml.*)$`))
 	term.run(strings.TrimSpace(lines("deploy/kestrel-replica.service", `^ExecStart=(.*)$`))+` 2>log &
 		trap "kill $!; wait" EXIT
 		until kestrel pay $(kestrel key show owner1.key) 1 --replicas `+first.API+`; do kill -0 $! || exit 1; sleep 0.1; done

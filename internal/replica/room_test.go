@@ -19,7 +19,7 @@ import (
 )
 
 func TestTheRunbookAsksForTheDiskThatTheConstantsNeed(t *testing.T) { // bug 50
-	runbook, err := os.ReadFile("../../docs/runbook.md")
+	runbook, err := os.ReadFile("../../docs/runbook/retention.md")
 	must(t, err)
 	continuous := chain.ReferenceContinuous()
 	continuous.Rules = chain.KnownRules

@@ -54,7 +54,7 @@ func TestTheRunbookMovesEveryFileThatAReplacedReplicaNeeds(t *testing.T) {
 	if err := toml.Unmarshal(must(os.ReadFile(filepath.Join(dir, "replica1", ConfigFile))), &config); err != nil {
 		t.Fatal(err)
 	}
-	_, procedure, _ := strings.Cut(string(must(os.ReadFile("../../docs/runbook.md"))), "### Replace a replica\n")
+	procedure := string(must(os.ReadFile("../../docs/runbook/replace-replica.md")))
 	step := regexp.MustCompile(`(?m)^2\. .*`).FindString(procedure)
 	for _, name := range []string{ConfigFile, config.Credentials, config.Genesis, config.TLSCert, config.TLSKey} {
 		if !strings.Contains(step, "`"+name+"`") {

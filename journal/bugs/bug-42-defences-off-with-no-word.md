@@ -4,7 +4,7 @@
 
 **The cause.** Each option was set in the hope that it would help, and its failure was dropped.
 
-**The fix.** Each is checked at the start, and reported as [the runbook](../../docs/runbook.md#defences-that-rest-on-the-machine) says. A validator that cannot show its badge does not start, unless `without` says so.
+**The fix.** Each is checked at the start, and reported as [the runbook](../../docs/runbook/defences.md) says. A validator that cannot show its badge does not start, unless `without` says so.
 The alerts `DefenceOff`, `ProbesLost` and `LinkJammed` are new. Hails go to up to eight of a name's addresses in turn.
 
 **The tests.** `TestASeatWhoseKernelWillNotSendItsBadgeIsTold`, `TestAValidatorThatCannotShowItsBadgeStartsOnlyIfItsOperatorSaysSo`, `TestAHailGoesToEachOfANamesAddresses`, and `deploy/alerts_test.yml`.

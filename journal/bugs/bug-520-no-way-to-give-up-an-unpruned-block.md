@@ -5,7 +5,7 @@ No floor rose. All five stayed lost disks, feeds from the start were `unavailabl
 
 **The cause.** The cure was written for [bug 400](bug-400-damage-passed-for-pruning.md), where the peers had pruned the block. It removes the traces of the loss, but an archive forgoes only what some replica has pruned.
 
-**The fix.** The fault was the runbook's, and the code is unchanged. [The steps](../../docs/runbook.md#giving-up-a-block) now remove the traces from every replica that lacks the block, since one that withholds it keeps the others waiting (bug 476).
+**The fix.** The fault was the runbook's, and the code is unchanged. [The steps](../../docs/runbook/damaged-disk.md#giving-up-a-block) now remove the traces from every replica that lacks the block, since one that withholds it keeps the others waiting (bug 476).
 One replica then runs with a short retention until the others have settled, and afterwards fetches back from them what it deleted.
 
 **The test.** `TestAnOperatorGivesUpABlockThatNoReplicaHasPruned` takes five archives through the steps, when one had held the damaged block and when all had. It checks that the old cure alone leaves all five lacking it.

@@ -7,7 +7,7 @@
 unset KESTREL_KEY KESTREL_REPLICAS
 export no_proxy='*'
 # written prints the runbook's command that starts with some words.
-written() { sed -e ':join' -e '/\\$/{N; s/\\\n//; b join}' "$root/docs/runbook.md" | grep -m1 -P "^ {4,}$1"; }
+written() { sed -e ':join' -e '/\\$/{N; s/\\\n//; b join}' "$root"/docs/runbook/{first-start,backup,lost-disks}.md | grep -m1 -P "^ {4,}$1"; }
 follow() { say "$(written "$1" | xargs)"; eval "$(written "$1")"; }
 
 mkdir -p /run/netns && mount -t tmpfs none /run/netns && sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.{all,default}.rp_filter=0 || exit 2

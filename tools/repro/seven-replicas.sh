@@ -24,7 +24,7 @@ done
 for n in 1 2 3 4 5 6 7; do
   credentials=cluster/replica$n/credentials
   rm -rf $credentials && mkdir -m 700 $credentials && kestrel key new $credentials/replica.key >/dev/null 2>&1
-  eval "$(grep -m1 'kestrel certify.*--grow' "$root/docs/runbook.md" |
+  eval "$(grep -m1 'kestrel certify.*--grow' "$root/docs/runbook/seven-replicas.md" |
     sed "s|ADDRESS|$(kestrel key show $credentials/replica.key)|; s|--replica 6|--replica $n|; s|authority.key >|cluster/&|; s|certificate.json|$credentials/&|")" || exit 1
   sed -i "s|^peers = .*|peers = [$(list 127.0.0.1: 7501)]|; s|^wallet_replicas = .*|wallet_replicas = [$(list http://127.0.0.1: 7401)]|" cluster/replica$n/config.toml
 done

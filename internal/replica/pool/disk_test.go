@@ -12,7 +12,7 @@ import (
 
 // It counts only the blocks, which are stored as they are encoded. Their index comes on top.
 func TestTheRunbooksDiskHoldsARetentionOfHostileBlocks(t *testing.T) {
-	runbook, err := os.ReadFile("../../../docs/runbook.md")
+	runbook, err := os.ReadFile("../../../docs/runbook/retention.md")
 	advice := regexp.MustCompile(`(?s)Give each replica (\d+) GB.*retention = "(\d+)d"`).FindSubmatch(runbook)
 	if advice == nil {
 		t.Fatal("the runbook names no size of disk, or no retention:", err)
