@@ -29,6 +29,9 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	if c.ByTicks && !s.Chain.Continuous() {
 		return errors.New(`--by-ticks needs a scenario with preset = "continuous"`)
 	}
+	if err := drill.PrepareNetwork(s); err != nil {
+		return err
+	}
 	s.OtherProgram, s.ByTicks = c.RollTo, c.ByTicks
 	report, err := drill.Run(ctx, s, c.elfFor(s.Chain), c.Out, drill.NewNarrator(c.narration(), 15*time.Second))
 	if err != nil {

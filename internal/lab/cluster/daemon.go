@@ -26,6 +26,7 @@ type Daemon struct {
 	Log     string        `json:"-"`
 	Cores   []int         `json:"-"`
 	Disk    *process.Disk `json:"-"`
+	Group   uint32        `json:"-"`
 
 	dir     string
 	crashes chan<- error
@@ -56,7 +57,7 @@ func (d *Daemon) Start() error {
 	p, err := process.Start(process.Options{
 		Argv: []string{d.Program, d.Command, "--config", filepath.Join(d.dir, setup.ConfigFile)},
 		Env:  Environment(),
-		Log:  d.Log, Cores: d.Cores, Disk: d.Disk,
+		Log:  d.Log, Cores: d.Cores, Disk: d.Disk, Group: d.Group,
 	})
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", d.Name, err)

@@ -101,7 +101,7 @@ func (s *supervisor) prepare(guest []byte) error {
 		return err
 	}
 	s.injector.outage = outage{replicas: names(s.replicas), honest: names(s.honest)}
-	if err := errors.Join(s.equip(), s.shareCores()); err != nil {
+	if err := errors.Join(s.equip(), s.prepareDrops(), s.shareCores()); err != nil {
 		return err
 	}
 	return errors.Join(s.hire(s.observeGames), s.hireOracle())

@@ -54,9 +54,11 @@ func (o outage) harmsOf(node string) []*harm {
 	return slices.DeleteFunc(slices.Clone(o.harms), func(h *harm) bool { return !slices.Contains(h.nodes, node) })
 }
 
-// runs reports whether the node's process exists and is not frozen.
+// runs reports whether the node's process exists, is not frozen, and gets any packets.
 func (o outage) runs(node string) bool {
-	return !o.suffers(node, func(a scenario.Action) bool { return a.Restarts() || a == scenario.Pause || a == scenario.Destroy })
+	return !o.suffers(node, func(a scenario.Action) bool {
+		return a.Restarts() || a == scenario.Pause || a == scenario.Destroy || a == scenario.Drop
+	})
 }
 
 func (o outage) destroyed(node string) bool {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/blackhole"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -17,12 +18,13 @@ import (
 type victim struct {
 	*cluster.Daemon
 	honest bool
-	disk   *faultyDisk // It is nil unless some fault may slow or hang it.
+	disk   *faultyDisk     // It is nil unless some fault may slow or hang it.
+	host   *blackhole.Host // It is nil unless some fault may drop its packets.
 
-	mu            sync.Mutex
-	downs, pauses int
-	downIn        []uint64 // the epochs of the faults that have ended since it last started
-	gone          bool     // destroyed, and not replaced
+	mu                   sync.Mutex
+	downs, pauses, drops int
+	downIn               []uint64 // the epochs of the faults that have ended since it last started
+	gone                 bool     // destroyed, and not replaced
 	// downBy lists the faults that have taken it down since takeFaults was last called.
 	downBy []scenario.Action
 }
@@ -43,6 +45,9 @@ func (v *victim) harm(action scenario.Action, oldDisk string) error {
 	case scenario.Pause:
 		v.pauses++
 		v.Pause()
+	case scenario.Drop:
+		v.drops++
+		return v.host.Drop()
 	case scenario.Kill, scenario.Corrupt, scenario.Truncate:
 		v.downs++
 		v.Kill()
@@ -89,6 +94,11 @@ func (v *victim) heal(action scenario.Action, epoch uint64) (restarted []uint64,
 		v.pauses--
 		if v.pauses == 0 {
 			v.Resume()
+		}
+	case action == scenario.Drop:
+		v.drops--
+		if v.drops == 0 {
+			return nil, v.host.Restore()
 		}
 	case action.Restarts():
 		v.downIn, v.downBy = append(v.downIn, epoch), append(v.downBy, action)

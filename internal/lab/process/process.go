@@ -28,6 +28,8 @@ type Options struct {
 	Cores []int
 	// Disk, if set, decides how long its calls to its files take.
 	Disk *Disk
+	// Group, unless it is 0, is the id of the group as which it runs. That needs root.
+	Group uint32
 }
 
 // Usage is what a child has consumed.
@@ -55,6 +57,9 @@ func Start(o Options) (*Process, error) {
 	defer log.Close()
 	p := &Process{cmd: exec.Command(o.Argv[0], o.Argv[1:]...), done: make(chan struct{})}
 	p.cmd.Env, p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = o.Env, log, log, attributes()
+	if o.Group != 0 {
+		p.cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Getuid()), Gid: o.Group, NoSetGroups: true}
+	}
 	started := make(chan error)
 	go onOwnThread(func() {
 		err := prepareThread(o)

@@ -126,6 +126,12 @@ type Fault struct {
 	// It is off by default, and the fault then lasts for its stated time. Turn it on to show that payouts do not wait for the fault to
 	// end. No gain was measured, and no journal entry covers it.
 	UntilPaid bool `toml:"until_paid"`
+
+	// A fault with Every begins again that often, before Until. With InTurns, each spell falls on the next of Who alone.
+	// Once a scenario is read, each spell is a Fault of its own.
+	Every   chain.Duration `toml:"every_s"`
+	Until   chain.Duration `toml:"until_s"`
+	InTurns bool           `toml:"in_turns"`
 }
 
 // Lasts is how long the fault lasts. A share of the budget is turned into time
@@ -222,7 +228,7 @@ func parseIn(text []byte, dir string, images [][]byte) (*Scenario, error) {
 		return nil, err
 	}
 	for _, step := range []func(*document) error{
-		s.checkPreset, s.setClocks, s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants,
+		s.checkPreset, s.setClocks, s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.repeatFaults, s.checkFloods, s.settleConstants,
 		func(d *document) error { return s.settleAmends(d, dir) },
 	} {
 		if err := step(d); err != nil {

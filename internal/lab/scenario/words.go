@@ -80,11 +80,12 @@ const (
 	HangLog   // writes to its log never return
 	Rekey     // a replica is wiped, and given a key of the next generation; a validator gets a new playing key
 	RekeyLive // for a replica alone, whose new key is first used while the old process still runs
+	Drop      // the kernel loses every packet to or from a replica
 )
 
 var actionWords = []string{
 	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
-	"corrupt", "truncate", "rot", "starve", "hang_reads", "hang_disk", "hang_log", "rekey", "rekey_live",
+	"corrupt", "truncate", "rot", "starve", "hang_reads", "hang_disk", "hang_log", "rekey", "rekey_live", "drop",
 }
 
 func (a Action) String() string { return actionWords[a] }
