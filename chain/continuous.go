@@ -69,8 +69,13 @@ func (c Constants) checkContinuous() error {
 	if pending >= MaxUnpaid {
 		return fmt.Errorf("pipeline_ticks is %d, so %d epochs could be pending; raise it until they are fewer than %d", c.PipelineTicks, pending, MaxUnpaid)
 	}
-	if least := ceilDiv(c.Window, c.CloseBlocks) + pending; c.RecordEpochs < least {
+	if least := c.leastRecordEpochs(); c.RecordEpochs < least {
 		return fmt.Errorf("record_epochs is %d; set it to at least %d, or closes may wait for records", c.RecordEpochs, least)
 	}
 	return nil
+}
+
+// leastRecordEpochs keeps a pipelined chain's closes from waiting for records.
+func (c Constants) leastRecordEpochs() uint64 {
+	return ceilDiv(c.Window, c.CloseBlocks) + c.Bounds().PendingEpochs
 }

@@ -39,7 +39,10 @@ func (c Constants) MostBlockFuel() uint64 {
 // WithKernel returns a continuous chain's constants as the kernel needs them. It raises the edition,
 // lowers the limits on calls, and gives each block as much fuel as they allow, up to the usual.
 func (c Constants) WithKernel() Constants {
-	c.Rules = max(c.Rules, KernelRules)
+	if !c.Has(Applications) {
+		c.Rules = KernelRules
+		c = c.WithVotes()
+	}
 	c.BlockSteps = min(c.BlockSteps, MaxBlockFuel, (c.EpochSteps()+abi.EpochOverhead)/16)
 	c.CarrySteps = min(c.CarrySteps, 2*c.BlockSteps)
 	c.BlockFuel = cmp.Or(c.BlockFuel, max(min(usualBlockFuel, c.MostBlockFuel()), 1))

@@ -100,6 +100,7 @@ func TestTheKernelsConstantsLeaveRoomForAnExodus(t *testing.T) {
 func TestTheKernelFollowsOnlyTheBuiltInGuestAndOnlyAKernelFollowsIt(t *testing.T) {
 	before, after := chain.ReferenceContinuous(), chain.ReferenceContinuous().WithKernel()
 	before.Rules = after.Rules
+	before = before.WithVotes()
 	terms := func(c chain.Constants, contract uint32, keep bool) *chain.Terms {
 		next := &chain.Terms{Constants: c, KeepScratch: keep, Council: []chain.Key{{9}}, Quorum: 1, Image: []chain.PieceAt{{}}}
 		next.Program = trace.Program{Entry: 0x1_0000, DataStart: 0x2_0000, Contract: contract}

@@ -49,21 +49,29 @@ func (c Constants) UsualLifetime() uint64 {
 // BlockSteps if the history is too short for it. Its Base becomes ReferenceContinuous. Only the preset
 // Continuous changes anything, and constants that are out of range are left for Validate to refuse.
 func (p Preset) Fill(c Constants) Constants {
-	hourly := c
-	hourly.DormantTicks, hourly.CloseBlocks, hourly.CarrySteps, hourly.RecordEpochs, hourly.PipelineTicks, hourly.LapseTicks = 0, 0, 0, 0, 0, 0
-	hourly.BlockFuel, hourly.VoteTicks = 0, 0
-	if p != Continuous || hourly.Validate() != nil {
+	if p != Continuous || c.hourly().Validate() != nil {
 		return c
 	}
-	ref := ReferenceContinuous()
+	ref, named := ReferenceContinuous(), c
 	c.BlockSteps = min(c.BlockSteps, c.EpochSteps()/4)
 	c.DormantTicks = cmp.Or(c.DormantTicks, c.Window)
 	c.CloseBlocks = cmp.Or(c.CloseBlocks, min(ref.CloseBlocks, c.EpochBlocks))
 	c.CarrySteps = cmp.Or(c.CarrySteps, 2*c.BlockSteps)
-	c.PipelineTicks = cmp.Or(c.PipelineTicks, max(ceilDiv(c.Window*ref.PipelineTicks, ref.Window), 2*c.TicksPerMove))
+	c.PipelineTicks = cmp.Or(c.PipelineTicks, c.usualPipelineTicks())
 	c.LapseTicks = cmp.Or(c.LapseTicks, max(c.UnbondBlocks, c.DormantTicks*(ref.LapseTicks/ref.DormantTicks)))
 	c.Rules = max(c.Rules, DefaultRules)
-	least := ceilDiv(c.Window, c.CloseBlocks) + c.Bounds().PendingEpochs
-	c.RecordEpochs = cmp.Or(c.RecordEpochs, max(least, min(c.Window*ref.RecordEpochs/ref.Window, maxRecordEpochs)))
+	c.RecordEpochs = cmp.Or(c.RecordEpochs, max(c.leastRecordEpochs(), min(c.Window*ref.RecordEpochs/ref.Window, maxRecordEpochs)))
+	c = c.WithVotes()
+	c.CloseBlocks, c.RecordEpochs = cmp.Or(named.CloseBlocks, c.CloseBlocks), cmp.Or(named.RecordEpochs, c.RecordEpochs)
 	return c
 }
+
+// hourly is the constants without those that only a continuous chain has.
+func (c Constants) hourly() Constants {
+	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs, c.PipelineTicks, c.LapseTicks = 0, 0, 0, 0, 0, 0
+	c.BlockFuel, c.VoteTicks = 0, 0
+	return c
+}
+
+// usualPipelineTicks lets ten epochs close in a window.
+func (c Constants) usualPipelineTicks() uint64 { return max(ceilDiv(c.Window, 10), 2*c.TicksPerMove) }

@@ -1,19 +1,37 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
 
 // Voting reports whether epochs are settled by the seats' votes, in place of rolls and agreements. See docs/votes.md.
-//
-// Votes pay a block sooner, and make a seat that is stuck cost users one window in all, and not one for each withdrawal.
-// They are off unless vote_ticks is set, because the operators' tools know nothing of buckets, and no drill has
-// played them at full size. Turn them on, with a grace of 30, once both are done. See journal/votes.md.
-func (c Constants) Voting() bool { return c.VoteTicks > 0 && c.Has(Votes) }
+// An hourly chain confirms by its window alone, in every edition.
+func (c Constants) Voting() bool { return c.Has(Votes) && c.Continuous() }
 
-// ErrVotesNeedATrial is how the commands that found and amend a chain keep votes off for real money. No rule does.
-var ErrVotesNeedATrial = errors.New("votes are only for trials, so vote_ticks must be 0")
+// usualGrace keeps the veto of a seat that is up to 80 s behind, at the reference constants. See journal/votes.md.
+const usualGrace = 30
+
+// WithVotes gives the usual constants of votes to a chain that has just become Voting, and leaves any other alone.
+// Epochs close in every block, and states are recorded as many blocks apart as before. Unless a grace has been named,
+// it is 30 ticks, or the longest that the window allows. What is out of range is left for Validate to refuse.
+func (c Constants) WithVotes() Constants {
+	if !c.Voting() || c.hourly().Validate() != nil {
+		return c
+	}
+	recordBlocks := c.RecordEpochs * c.CloseBlocks
+	c.CloseBlocks = ceilDiv(c.Window, maxRecordEpochs-MaxUnpaid) // This is 1, unless the window is hours long.
+	c.PipelineTicks = cmp.Or(c.PipelineTicks, c.usualPipelineTicks())
+	c.RecordEpochs = max(c.leastRecordEpochs(), min(recordBlocks/c.CloseBlocks, maxRecordEpochs))
+	if c.VoteTicks == 0 {
+		c.VoteTicks = max(usualGrace, 2*c.TicksPerMove)
+		for c.VoteTicks > 2*c.TicksPerMove && !c.bucketCoversBudgets() {
+			c.VoteTicks--
+		}
+	}
+	return c
+}
 
 // WaitBucket is the token bucket that limits how long users wait for one seat's votes. A token is one tick of waiting.
 // Levels are counted in units, and as what has been spent, so that 0 is a full bucket.
@@ -89,26 +107,29 @@ func (b WaitBucket) SafeTokens() uint64 { return b.Cover + b.Grace }
 // MaxVotingSeats keeps a block's tallies under 1 MiB, even if each seat has votes of its own on every pending epoch.
 const MaxVotingSeats = 400
 
+func (c Constants) bucketCoversBudgets() bool {
+	return c.VoteTicks < c.Window && c.Window-c.VoteTicks >= c.WaitBucket().SafeTokens()
+}
+
 // checkVotes refuses constants under which a seat within its budgets could run dry. The others have been checked.
 func (c Constants) checkVotes() error {
-	switch {
-	case c.VoteTicks == 0:
+	switch least := 2 * c.TicksPerMove; {
+	case !c.Voting() && c.VoteTicks > 0:
+		return fmt.Errorf("vote_ticks needs a continuous chain, and rules of %d or more", firstEdition[Votes])
+	case !c.Voting():
 		return nil
-	case !c.Has(Votes):
-		return fmt.Errorf("vote_ticks needs rules of %d or more", firstEdition[Votes])
 	case !c.Pipelined():
-		return errors.New("vote_ticks needs a continuous chain with pipeline_ticks")
+		return errors.New("pipeline_ticks is 0, and a chain whose seats vote needs it")
 	case c.Seats > MaxVotingSeats:
-		return fmt.Errorf("seats is %d; with vote_ticks, set it to at most %d", c.Seats, MaxVotingSeats)
+		return fmt.Errorf("seats is %d; on a chain whose seats vote, set it to at most %d", c.Seats, MaxVotingSeats)
+	case c.VoteTicks < least:
+		return fmt.Errorf("%w: vote_ticks is %d, and must be at least %d, the ticks that an honest vote may take", ErrUnsafe, c.VoteTicks, least)
 	case c.VoteTicks >= c.Window:
 		return fmt.Errorf("vote_ticks is %d; set it to less than window, %d", c.VoteTicks, c.Window)
-	}
-	switch b := c.WaitBucket(); {
-	case b.Grace < b.ShortGrace:
-		return fmt.Errorf("%w: vote_ticks is %d, and must be at least %d, the ticks that an honest vote may take", ErrUnsafe, b.Grace, b.ShortGrace)
-	case c.Window-c.VoteTicks < b.SafeTokens():
+	case !c.bucketCoversBudgets():
+		cover := c.WaitBucket().Cover
 		return fmt.Errorf("%w: a seat within its budgets may need %d ticks of waiting, so window must be at least that and twice vote_ticks, %d",
-			ErrUnsafe, b.Cover, b.Cover+2*c.VoteTicks)
+			ErrUnsafe, cover, cover+2*c.VoteTicks)
 	}
 	return nil
 }

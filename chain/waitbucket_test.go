@@ -10,8 +10,8 @@ import (
 
 func votingReference() chain.Constants {
 	c := chain.ReferenceContinuous()
-	c.Rules, c.VoteTicks = chain.KnownRules, 30
-	return c
+	c.Rules = chain.KnownRules
+	return c.WithVotes()
 }
 
 func TestTheReferenceBucketIsTheOneThatTheDocsGive(t *testing.T) {
@@ -19,8 +19,28 @@ func TestTheReferenceBucketIsTheOneThatTheDocsGive(t *testing.T) {
 	if got := votingReference().WaitBucket(); got != want {
 		t.Fatalf("it is %+v", got)
 	}
-	if c := chain.ReferenceContinuous(); c.Voting() || c.WaitBucket() != (chain.WaitBucket{}) {
-		t.Fatal("votes are on by default")
+}
+
+func TestAChainThatBecomesVotingGetsTheLongestSafeGraceUpToThirty(t *testing.T) {
+	for window, grace := range map[uint64]uint64{9000: 30, 300: 30, 290: 30, 280: 24, 260: 14, 250: 8} {
+		old := chain.Continuous.Base()
+		old.Window = window
+		old = chain.Continuous.Fill(old)
+		old.Rules, old.VoteTicks = chain.ProgressRules, 0
+		c := old
+		c.Rules = chain.KnownRules
+		if c.Validate() == nil {
+			t.Errorf("with a window of %d, the seats need not vote", window)
+		}
+		c = c.WithVotes()
+		if err := c.MayFollow(old); err != nil || c.VoteTicks != grace || (c.CloseBlocks == 1) != (window < 4000) {
+			t.Errorf("a window of %d gives a grace of %d, close_blocks %d, and %v", window, c.VoteTicks, c.CloseBlocks, err)
+		}
+	}
+	hourly := chain.Reference()
+	hourly.Rules = chain.KnownRules
+	if hourly.Voting() || hourly.WithVotes() != hourly || hourly.Validate() != nil {
+		t.Error("an hourly chain has votes")
 	}
 }
 
@@ -32,6 +52,7 @@ func TestValidateRefusesABucketThatCouldRunDry(t *testing.T) {
 	}{
 		{change: func(c *chain.Constants) { c.VoteTicks = 4 }},
 		{change: func(c *chain.Constants) { c.VoteTicks = 37 }},
+		{func(c *chain.Constants) { c.VoteTicks = 0 }, "at least 4", true},
 		{func(c *chain.Constants) { c.VoteTicks = 3 }, "at least 4", true},
 		{func(c *chain.Constants) { c.VoteTicks = 38 }, "window must be at least", true},
 		{func(c *chain.Constants) { c.AbsenceBudget += 11 }, "twice vote_ticks, 301", true},

@@ -134,7 +134,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if err := c.change(p.Terms); err != nil {
 			return err
 		}
-		if err := errors.Join(p.CheckEdition(), p.CheckVotes()); err != nil {
+		if err := p.CheckEdition(); err != nil {
 			return err
 		}
 		if next := p.Terms.Constants; next.Window < window && next.RecordEpochs > 0 {
@@ -207,7 +207,7 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 			return errors.New("--stipend would pay nobody; add --defenders")
 		}
 	}
-	typed, hadKernel := chainFlags{Constants: c.Constants, Set: c.Set}, t.Constants.Kernel()
+	typed, old := chainFlags{Constants: c.Constants, Set: c.Set}, t.Constants
 	if err := typed.override(&t.Constants); err != nil {
 		return err
 	}
@@ -217,7 +217,10 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 		preset = chain.Continuous
 	}
 	t.Constants = preset.Fill(t.Constants)
-	if c.Kernel && !hadKernel {
+	if !old.Voting() {
+		t.Constants = t.Constants.WithVotes()
+	}
+	if c.Kernel && !old.Kernel() {
 		t.Constants = t.Constants.WithKernel()
 	} else if most := t.Constants.MostBlockFuel(); fuel > most && most > 0 { // A longer window leaves less for each block.
 		t.Constants.BlockFuel = most

@@ -60,7 +60,7 @@ type constantFlags struct {
 	PipelineTicks uint64 `help:"Ticks between closes, while epochs are pending."`
 	LapseTicks    uint64 `kong:"-"`
 	BlockFuel     uint64 `help:"With --kernel, the steps that each block gives back to calls. By default, as many as the history allows, up to 2^22."`
-	VoteTicks     uint64 `kong:"-"`
+	VoteTicks     uint64 `help:"Ticks that a seat has for its vote on an epoch. By default 30, or the most that the window allows."`
 	Rules         uint64 `kong:"-"`
 }
 

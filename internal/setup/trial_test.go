@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -64,17 +63,5 @@ func TestAChainIsATrialOrNamesABeaconOrTheException(t *testing.T) { // bug 112
 		if g.Trial != c.trial || (noLog == nil) != c.trial || strings.Contains(string(g.Manifest()), "trial") != c.trial {
 			t.Errorf("%s: trial is %v, and looking for its data gives %v", name, g.Trial, noLog)
 		}
-	}
-}
-
-func TestOnlyATrialIsFoundedWithVotes(t *testing.T) {
-	plan, layout := testPlan(), Layout{Replicas: []string{"10.0.0.1:7401"}, WithoutUplink: true}
-	plan.Constants = chain.ReferenceContinuous()
-	plan.Constants.Rules, plan.Constants.VoteTicks = chain.KnownRules, 30
-	if _, err := plan.found(&layout); !errors.Is(err, chain.ErrVotesNeedATrial) {
-		t.Errorf("for real money it gives %v", err)
-	}
-	if plan.Trial = new(true); !must(plan.found(&layout)).Constants.Voting() {
-		t.Error("the trial has no votes")
 	}
 }

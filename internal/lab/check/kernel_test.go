@@ -38,7 +38,7 @@ func TestTheModelAndTheLedgerAgreeOnApplications(t *testing.T) {
 		s := newStage(t)
 		c := &s.Genesis.Constants
 		c.TraceBits, c.BlockSteps, c.BlockMoves, c.LaneMoves = 19, 1<<15, []uint64{12, 100}[seed%2], 2
-		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime, c.MoveFee = 9, 0, 0, 4, seed%3
+		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime, c.MoveFee = 12, 0, 0, 4, seed%3
 		c.EpochBlocks, c.ReservedWithdrawals = 20, seed%4
 		*c = chain.Continuous.Fill(*c).WithKernel()
 		s.Genesis.Program.Contract = abi.KernelContract

@@ -25,7 +25,7 @@ const (
 	mistaken
 )
 
-func newVoters(t *testing.T, seed uint64) *voters {
+func newVoters(t *testing.T, seed uint64, fromGenesis bool) *voters {
 	s := newStage(t)
 	s.Genesis.Authority, s.Genesis.Accounts[alice].Kestrel = key(alice), 1<<30
 	s.Genesis.Seats[0].Stake, s.Genesis.Seats[2].Stake = 3*bond, 500*bond
@@ -35,6 +35,9 @@ func newVoters(t *testing.T, seed uint64) *voters {
 	c.BlockSteps, c.CarrySteps, c.CloseBlocks, c.RecordEpochs = c.EpochSteps()/16, c.EpochSteps()/7, 1+seed%2, 34
 	c.CensorshipBudget, c.AbsenceBudget, c.PipelineTicks, c.VoteTicks = seed%2, seed%3, 2+seed%4, 2+seed%3
 	c.Window, c.DormantTicks, c.LapseTicks = 18, 18, 72*(seed%2)
+	if !fromGenesis {
+		c.Rules, c.VoteTicks = 4, 0
+	}
 	w := &voters{newTwins(s, seed), map[chain.Account]int{}}
 	w.sound = true
 	return w
@@ -146,14 +149,14 @@ func (w *voters) drawBlock(amending bool) (entries []chain.Entry) {
 	return append(entries, w.entry(key(bob), chain.Pay{To: key(alice), Amount: 1}))
 }
 
-// drawVoteTerms turns votes on or off, or changes their constants, or changes something else.
+// drawVoteTerms turns votes on, or changes their constants, or changes something else.
 func (w *voters) drawVoteTerms() chain.Entry {
 	m := w.model
 	t := *m.inForce().Terms
 	t.Follows, t.Council, t.Quorum = m.inForce().Enactment, []chain.Key{key(alice)}, 1
 	switch c := &t.Constants; w.random.IntN(6) {
 	case 0, 1:
-		c.VoteTicks = pick(w.twins, 0, 2+w.random.Uint64N(3))
+		c.VoteTicks = pick(w.twins, 0, 2+w.random.Uint64N(3)) // No terms of edition 5 may have 0.
 	case 2:
 		c.PipelineTicks = pick[uint64](w.twins, 2, 3, 5)
 	case 3:
@@ -161,6 +164,9 @@ func (w *voters) drawVoteTerms() chain.Entry {
 	default:
 		c.Seats += uint64(2 - len(t.Defenders))
 		t.Defenders, t.Stipend = []chain.Key{key(liar), key(honest)}, 1
+	}
+	if c := &t.Constants; c.Rules < 5 {
+		c.Rules, c.VoteTicks = 5, 2+w.random.Uint64N(3)
 	}
 	move := chain.Amend{Serial: m.serial + 1, Terms: t.Encode()}
 	move.Approvals = []chain.Approval{{Key: key(alice), Signature: chain.Signature(ed25519.Sign(secret(alice), move.ToSign(m.id)))}}
@@ -193,7 +199,7 @@ func TestTheModelAndTheLedgerCountTheSameVotes(t *testing.T) {
 		}
 	}
 	for seed := range seeds {
-		w := newVoters(t, seed)
+		w := newVoters(t, seed, seed%3 < 2)
 		for m := w.model; m.height < 400; {
 			voted, recorded := m.votes(), m.recorded
 			confirmed := w.offer(w.drawBlock(seed%3 > 0)).Confirmations()
@@ -210,7 +216,7 @@ func TestTheModelAndTheLedgerCountTheSameVotes(t *testing.T) {
 			saw("a spared tick", m.sparedTicks > 0)
 			saw("a record", voted && m.recorded > recorded)
 			saw("a stipend", voted && len(m.outcome.Stipends) > 0)
-			saw("votes turned on or off", voted != m.votes())
+			saw("votes turned on", voted != m.votes())
 		}
 	}
 	for what, times := range seen {
@@ -242,7 +248,7 @@ func hasRule(found []Violation, rule Rule) bool {
 func TestTheModelFindsPlantedErrorsInVotes(t *testing.T) {
 	var chains []*voters
 	for seed := range uint64(4) {
-		w := newVoters(t, seed)
+		w := newVoters(t, seed, true)
 		for range 150 {
 			w.offer(w.drawBlock(false))
 		}

@@ -124,6 +124,7 @@ func (s *Scenario) readApps(d *document, dir string, images [][]byte) (err error
 // fitKernel gives a scenario that has applications the kernel's constants.
 func fitKernel(c *chain.Constants, derive func(key string, constant *uint64, value uint64, why string)) {
 	derive("rules", &c.Rules, c.WithKernel().Rules, "for the kernel")
+	derive("vote_ticks", &c.VoteTicks, c.WithVotes().VoteTicks, "the usual grace, or the longest that the window allows")
 	derive("block_steps", &c.BlockSteps, c.WithKernel().BlockSteps, "for the kernel")
 	derive("carry_steps", &c.CarrySteps, c.WithKernel().CarrySteps, "for the kernel")
 	derive("block_fuel", &c.BlockFuel, c.WithKernel().BlockFuel, "for the kernel")

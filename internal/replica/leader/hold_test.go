@@ -466,7 +466,10 @@ func TestTheOperatorsStatementOverrulesTheTrialOfAStoredGuest(t *testing.T) { //
 func TestAGuestOfEdition5GoesByItsTermsAlone(t *testing.T) {
 	for noData, want := range map[bool]chain.Reason{false: chain.OK, true: chain.NotEnabled} {
 		h := newHeld(t, guest.ELF())
-		if h.announce(guesttest.Faulty(t, 1), func(t *chain.Terms) { t.Constants.Rules, t.NoData = 5, noData }); !h.enacts() {
+		if h.announce(guesttest.Faulty(t, 1), func(t *chain.Terms) {
+			t.Constants.Rules, t.NoData = 5, noData
+			t.Constants = t.Constants.WithVotes()
+		}); !h.enacts() {
 			t.Fatal("the edition has not changed")
 		}
 		if got := h.screenData(); got != want {

@@ -62,10 +62,10 @@ func TestASlowSeatKeepsItsVetoUpToTheStatedLag(t *testing.T) { // bug 3181
 
 // Neither a stranger, a seat nor the leader can use a tally or a settlement, however well it is signed.
 func TestWithVotesOffATallyChangesNothing(t *testing.T) {
-	for _, rules := range []uint64{4, 5} {
-		c := pipelined()
-		c.Rules = rules
-		w, plain, truth := pending(t, c, 2), pending(t, c, 2), anyStory('t')
+	hourly := small()
+	hourly.Rules = chain.KnownRules
+	for c, epochs := range map[chain.Constants]int{beforeVotes(): 2, hourly: 1} {
+		w, plain, truth, rules := pending(t, c, epochs), pending(t, c, epochs), anyStory('t'), c.Rules
 		for _, e := range []chain.Entry{w.votes(truth, honestSeat, liarSeat), {Move: chain.Tally{}}, settles(1, truth), {Move: chain.Settlement{}}} {
 			sent := chain.Envelope{Chain: w.ID(), Expiry: w.Height() + 1, Moves: []chain.Move{e.Move}}.Sign(secretOf(byte(liarSeat)))
 			if _, reason := chain.DecodeEnvelope(sent.Encode()); reason != chain.Malformed || w.Screen(w.entry(liar, e.Move)) != chain.Malformed {

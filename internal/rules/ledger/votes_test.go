@@ -22,6 +22,13 @@ func voting() chain.Constants {
 	return c
 }
 
+// beforeVotes is the same chain in the last edition that has agreements.
+func beforeVotes() chain.Constants {
+	c := voting()
+	c.Rules, c.VoteTicks = chain.ProgressRules, 0
+	return c
+}
+
 // ballot is a vote for some ends, from an epoch on.
 func (w *world) ballot(first uint64, stories ...story) chain.Vote {
 	e, _ := w.Epoch(first)
@@ -150,9 +157,7 @@ func TestVotesReplaceRollsAndAgreementsOnlyWhereTheyAreOn(t *testing.T) {
 	w.last(chain.Malformed, w.roll(liarSeat))
 	w.last(chain.Malformed, w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat))
 
-	off := voting()
-	off.VoteTicks = 0
-	w = pending(t, off, 1)
+	w = pending(t, beforeVotes(), 1)
 	w.last(chain.Malformed, w.votes(truth, honestSeat, liarSeat))
 	w.last(chain.Malformed, settles(1, truth))
 	w.last(chain.OK, w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat))
@@ -484,10 +489,8 @@ func TestTheListHasThePagesOfEveryConfirmedEpoch(t *testing.T) {
 	}
 }
 
-func TestAnAmendmentTurnsVotesOnAndOffAndOnlyNewBucketsAreFilled(t *testing.T) {
-	c := voting()
-	c.VoteTicks = 0
-	w := newWorld(t, c)
+func TestAnAmendmentTurnsVotesOnAndOnlyNewBucketsAreFilled(t *testing.T) {
+	w := newWorld(t, beforeVotes())
 	// Each switch drains, so the old terms' last epoch is confirmed by their own rules.
 	amend := func(change func(*chain.Constants)) {
 		w.enact(func(t *chain.Terms) { change(&t.Constants) })
@@ -499,7 +502,7 @@ func TestAnAmendmentTurnsVotesOnAndOffAndOnlyNewBucketsAreFilled(t *testing.T) {
 			w.step(false, honestSeat)
 		}
 	}
-	amend(func(c *chain.Constants) { c.VoteTicks = grace })
+	amend(func(c *chain.Constants) { *c = voting() })
 	w.wantTokens(liar, 21)
 	drain()
 	amend(func(c *chain.Constants) { c.ClaimQuota++ })
@@ -510,11 +513,6 @@ func TestAnAmendmentTurnsVotesOnAndOffAndOnlyNewBucketsAreFilled(t *testing.T) {
 		w.try()
 	}
 	w.wantTokens(liar, 20)
-	drain()
-	amend(func(c *chain.Constants) { c.VoteTicks = 0 })
-	if w.agreeOnOldest(); w.voter(honest).Voter != (ledger.Voter{}) || w.voter(liar).Voter != (ledger.Voter{}) {
-		t.Fatalf("the seats are %+v", w.Seats())
-	}
 }
 
 func TestAnEmptyBucketEarnsNoStipend(t *testing.T) {

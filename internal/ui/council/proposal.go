@@ -126,24 +126,17 @@ func (p *Proposal) GuardKeptGuest() {
 
 // CheckEdition refuses to move a chain for real money to an edition whose faults a later one mends. The ledger knows nothing of this.
 func (p *Proposal) CheckEdition() error {
-	if rules := p.Terms.Constants.Rules; !p.Genesis.Trial && p.old().Constants.Rules < rules && rules < chain.DefaultRules {
-		return fmt.Errorf("rules %d have faults that rules %d mend; use --set rules=%[2]d", rules, chain.DefaultRules)
+	if rules := p.Terms.Constants.Rules; !p.Genesis.Trial && p.old().Constants.Rules < rules && rules < chain.ProgressRules {
+		return fmt.Errorf("rules %d have faults that rules %d mend; use --set rules=%[2]d", rules, chain.ProgressRules)
 	}
 	return nil
 }
 
-// CheckVotes refuses to turn votes on for real money. The ledger knows nothing of this either.
-func (p *Proposal) CheckVotes() error {
-	if !p.Genesis.Trial && p.Terms.Constants.VoteTicks > 0 {
-		return chain.ErrVotesNeedATrial
-	}
-	return nil
-}
-
-// SkipOldEditions is for a proposal whose other changes have raised the edition. For real money it goes on to the one that new chains get.
+// SkipOldEditions is for a proposal whose other changes have raised the edition. For real money it goes on to the first
+// that has no such fault. It goes no further, since votes need other constants, and a repair may change none.
 func (p *Proposal) SkipOldEditions() {
 	if p.CheckEdition() != nil {
-		p.Terms.Constants.Rules = chain.DefaultRules
+		p.Terms.Constants.Rules = chain.ProgressRules
 	}
 }
 

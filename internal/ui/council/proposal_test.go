@@ -55,14 +55,3 @@ func TestRealMoneyIsAmendedToNoOldEdition(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyATrialIsAmendedToVotes(t *testing.T) {
-	for _, trial := range []bool{false, true} {
-		g := replicatest.Genesis(t, chain.ReferenceContinuous())
-		g.Trial = trial
-		p := &Proposal{Genesis: g, Serial: 1, Terms: g.Terms()}
-		if p.Terms.Constants.VoteTicks = 30; (p.CheckVotes() == nil) != trial {
-			t.Errorf("on a trial %t, it says %v", trial, p.CheckVotes())
-		}
-	}
-}
