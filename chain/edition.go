@@ -58,6 +58,10 @@ const (
 	Applications
 	// Votes lets seats settle an epoch by their votes on its end.
 	Votes
+	// SignedFees charges a move the lowest move_fee that was in force when it may have been signed.
+	SignedFees
+	// Debts turns what the escrow cannot pay into debts, so that a shortfall holds up no epoch.
+	Debts
 
 	features
 )
@@ -86,6 +90,8 @@ var firstEdition = [features]uint64{
 
 	Applications: KernelRules,
 	Votes:        5,
+	SignedFees:   5,
+	Debts:        5,
 }
 
 // Has reports whether the edition of these constants has a feature.

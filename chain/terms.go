@@ -201,7 +201,7 @@ func (c Constants) MayFollow(old Constants) error {
 			return fmt.Errorf("%s cannot %s", f.key, f.why)
 		}
 	}
-	// A move that names no block which its signer saw pays the new fee, even if it was on its way at the switch.
+	// Without SignedFees, a move that names no block which its signer saw pays the new fee, even if it was on its way at the switch.
 	if most := max(10*old.MoveFee, 100); c.MoveFee > most {
 		return fmt.Errorf("move_fee is %d; one amendment can raise it to at most %d", c.MoveFee, most)
 	}

@@ -18,7 +18,7 @@ What 3fddd8af prints with no reference names no block, and still pays the higher
 
 Row M7 signs by hand and names no block, so it still pays the new fee, and exits 1.
 
-**Open** for such an envelope. One that was signed before the rise has the very same bytes as one that was signed after it with a shorter life. So whatever the ledger does to the first, it does to the second.
+**Below edition 5 that remains** for such an envelope. One that was signed before the rise has the very same bytes as one that was signed after it with a shorter life. So whatever the ledger does to the first, it does to the second.
 
 | for both | what it breaks |
 |---|---|
@@ -26,7 +26,14 @@ Row M7 signs by hand and names no block, so it still pays the new fee, and exits
 | Refuse them | Programs that follow 3fddd8af's docs fail for 17 to 33 minutes after each rise, and their paid withdrawals with them. |
 | Charge the old fee | The second is not charged the fee in force. It also takes an edition, which the chains of those programs lack. |
 
-Naming a block avoids it, and this release's clients do. `TestAMoveThatNamesNoBlockPaysNoFeeThatRoseAfterItWasSigned` shows it.
+Naming a block avoids it, and this release's clients do.
+
+**Edition 5 takes the third row.** A move pays the lowest fee that was in force at any block at which its expiry allows that it was signed. The expiry is in the block, so replay needs nothing new.
+Refusing was the first plan. It would have turned away every hand-signed withdrawal with a short life for up to 33 minutes, and the few that are in flight in the scenario `amend-fees`, which must save all of its load.
+Charging the old fee only to moves with no reference, and refusing the others, would have needed both mechanisms.
+The price is that a rise reaches our clients' orders half a lifetime late, which is 17 minutes after a notice of a week.
+An envelope whose expiry lay more than a lifetime ahead when it was signed is refused as `far_expiry` until later. Nothing shows when that one was signed, so it pays the fee of the time for which it is dated.
+`TestAMoveThatNamesNoBlockPaysNoFeeThatRoseAfterItWasSigned` failed before, and passes now.
 
 **Cost.** A snapshot has a new section for one lifetime after a rise, which an earlier release cannot read. A rise that only an earlier release's snapshot covers is [mostly worked out](bug-2649-an-old-snapshot-hid-a-rise.md).
 

@@ -183,7 +183,7 @@ func (m *model) turnTerms() {
 	}
 	m.bucket = next.Constants.CarrySteps - min(next.Constants.CarrySteps, m.CarrySteps-m.bucket)
 	m.target = max(m.target, m.recorded) // It was not kept without record_epochs.
-	next.Since = m.open.epoch
+	next.Since, next.enactedAt = m.open.epoch, m.height
 	m.terms, m.announced, m.Constants, m.program = append(m.terms, next), nil, next.Constants, next.Program
 }
 

@@ -74,6 +74,7 @@ type settlement struct {
 	deserve chain.Record
 	quotes  []chain.Quote
 	tip     uint64
+	expiry  uint64
 	opening uint64 // the price of its recipient's account, if it opened that
 
 	saved, sold, settled uint64 // heights
@@ -101,6 +102,7 @@ func (c *checker) audit() settlements {
 				deserve := chain.Record{Status: status, To: m.To, Amount: m.Amount}
 				s := settlement{from: m.From, deserve: deserve, saved: b.Height}
 				if len(signed) > 0 {
+					s.expiry = signed[0].Expiry
 					s.quotes, s.tip, signed = signed[0].Move.(chain.Withdraw).Quotes, signed[0].Tip, signed[1:]
 					s.opening, openings = openings[0], openings[1:]
 				}

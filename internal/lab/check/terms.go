@@ -13,12 +13,13 @@ import (
 type terms struct {
 	*chain.Terms
 	chain.Enactment
-	pieces map[chain.Hash][]byte
+	pieces    map[chain.Hash][]byte
+	enactedAt uint64 // Only the model sets it.
 }
 
 func parseTerms(text []byte) (*terms, error) {
 	t, err := chain.ParseTerms(text)
-	return &terms{t, chain.Enactment{Terms: sha256.Sum256(text)}, map[chain.Hash][]byte{}}, err
+	return &terms{Terms: t, Enactment: chain.Enactment{Terms: sha256.Sum256(text)}, pieces: map[chain.Hash][]byte{}}, err
 }
 
 func (t *terms) lacking() (places int) {
@@ -47,7 +48,7 @@ func (t *terms) installedBy(epoch uint64) (image trace.Image) {
 func (t *terms) inThirdEdition() *terms {
 	next := *t.Terms
 	next.Constants.Rules, next.NoData = thirdEdition, t.Constants.Rules == 0
-	return &terms{&next, chain.Enactment{Terms: sha256.Sum256(next.Encode())}, t.pieces}
+	return &terms{Terms: &next, Enactment: chain.Enactment{Terms: sha256.Sum256(next.Encode())}, pieces: t.pieces}
 }
 
 // enactments are all the terms that have been in force, from the genesis's on.

@@ -26,6 +26,8 @@ func (m *model) userMove(e chain.Entry) (b *breach) {
 			m.closeFor(e.Move)
 		}
 	}()
+	defer func(inForce uint64) { m.MoveFee = inForce }(m.MoveFee)
+	m.MoveFee = m.terms.feeOf(m.open.epoch, func(t *terms) bool { return e.Expiry <= t.enactedAt+m.MoveLifetime })
 	fee := m.MoveFee + e.Tip + price
 	switch move := e.Move.(type) {
 	case chain.Pay:

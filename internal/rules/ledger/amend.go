@@ -23,7 +23,8 @@ type amendments struct {
 	pending    *enacted  // Its Since is not yet set.
 	noticeLeft uint64
 
-	feeRaisedAt uint64 // the recent block that enacted a higher move_fee, or 0
+	feeRaisedAt uint64      // the recent block that enacted a higher move_fee, or 0
+	formerFees  []formerFee // oldest first
 }
 
 // enacted is terms, with all that they name.

@@ -66,6 +66,7 @@ type view interface {
 	wantsPiece(chain.Hash) chain.Reason
 	upgradable() bool
 	signedAtLowerFee(chain.Conditions) bool
+	moveFee(expiry uint64) uint64
 }
 
 // An effect does all that a valid move does. It must run before anything else

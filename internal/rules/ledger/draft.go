@@ -113,6 +113,7 @@ func (d *Draft) endBlock() *chain.Block {
 	}
 	d.keepPace()
 	d.noteFee()
+	d.noteFormerFee()
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
 	out.Standing, out.Progress, out.Amended = l.Standing(), l.Progress(), l.Amended()
 

@@ -102,16 +102,6 @@ func TestARiseOfTheFeeIsKnownThoughAnEarlierReleaseWroteTheSnapshot(t *testing.T
 	}
 }
 
-func TestAMoveThatNamesNoBlockPaysNoFeeThatRoseAfterItWasSigned(t *testing.T) {
-	w, bug := newWorld(t, small()), known.Bug(t, 2011)
-	signed := w.entry(bob, chain.Pay{To: alice, Amount: 1})
-	signed.Expiry = w.Constants().MoveLifetime
-	w.enact(func(t *chain.Terms) { t.Constants.MoveFee = 100 })
-	if w.try(signed); w.balance(bob) < funds-2 {
-		bug.Errorf("bob has paid %d", funds-w.balance(bob))
-	}
-}
-
 // Bug 2072.
 func TestOnlyAnUnstakeMovesTheDateOfWhatIsUnbonding(t *testing.T) {
 	c := early()

@@ -101,6 +101,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(unrefundableSection, l.writeUnrefundable)
 	tail.Section(applicationsSection, l.writeApplications)
 	tail.Section(votesSection, l.writeVotes)
+	tail.Section(formerFeesSection, l.writeFormerFees)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -189,6 +190,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	}
 	r.Sections(wire.Sections{
 		referencesSection: next.readReferences, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
+		formerFeesSection: next.readFormerFees,
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
 		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,

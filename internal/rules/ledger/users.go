@@ -34,7 +34,7 @@ func (t terms) cost() uint64 { return max(t.amount+t.fee, t.staked) - t.staked }
 
 func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	sender, _ := v.Account(e.Sender)
-	t, reason := terms{sender: sender, payer: sender, fee: v.Constants().MoveFee}, chain.OK
+	t, reason := terms{sender: sender, payer: sender, fee: v.moveFee(e.Expiry)}, chain.OK
 	if !e.Reference.IsZero() && v.referenceUsed(reference{sender.Index, e.Reference}) {
 		return t, chain.ReferenceTaken // The replica finds out whether it was by the same payment.
 	}
