@@ -64,8 +64,8 @@ func (c *Client) backExecuted(confirmed uint64) {
 		}
 		b.Epochs = append(b.Epochs, worklist.Executed{Epoch: e.Epoch, Start: e.Start, Inbox: e.Inbox, Span: e.Span, Setup: e.Setup})
 		if id := c.config.Chain; e.Endorse && e.Epoch == confirmed+1 {
-			statement := chain.Endorsement{Chain: id, Epoch: e.Epoch, Terms: e.Terms.Name(id), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
-			b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: statement.Sign(c.config.Secret)}
+			c.endorsed = chain.Endorsement{Chain: id, Epoch: e.Epoch, Terms: e.Terms.Name(id), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
+			b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: c.endorsed.Sign(c.config.Secret)}
 		}
 	}
 	last, _ := c.backing.Get()

@@ -23,6 +23,9 @@ type News struct {
 	// Backed is the highest head that showed the seat's backing. No other can tell the seat's claim from its rivals.
 	Backed   seatwire.Head
 	BackedAt time.Time
+	// Timeliness is from the highest head that told how the seat's votes stand, and TimelyAt is that head's height.
+	Timeliness seatwire.Timeliness
+	TimelyAt   uint64
 	// Losing counts the ticks in a row that the seat's claim has lost while its backing was shown.
 	Losing uint32
 	// Trouble is why the last call to any replica failed. It is nil if that call succeeded.
@@ -65,6 +68,9 @@ func (n News) withHeadOf(holder place.Certificate, h seatwire.Head, now time.Tim
 func (n News) with(h seatwire.Head, now time.Time) News {
 	if h.Serving && h.Height >= n.Newest.Height && h.Standing.Open.Epoch >= n.Newest.Standing.Open.Epoch {
 		n.Newest, n.NewestAt, n.Rulings = h, now, nil
+	}
+	if h.Serving && h.Timeliness != (seatwire.Timeliness{}) && h.Height >= n.TimelyAt {
+		n.Timeliness, n.TimelyAt = h.Timeliness, h.Height
 	}
 	if h.Serving && n.showsAsking(h, now) {
 		n.Leader, n.LeaderAt = h, now

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/client"
 )
@@ -39,4 +40,16 @@ func DefaultPorts(replicas []string) ([]string, error) {
 		ports = append(ports, net.JoinHostPort(u.Hostname(), strconv.Itoa(port+PortOffset)))
 	}
 	return ports, nil
+}
+
+// Paths counts the replicas with which the client has a sound connection, and all that it calls.
+func (c *Client) Paths() (sound, all int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for port := range c.config.Ports {
+		if c.dials.anySound(time.Now(), func(l *link) bool { return l.port == port && l.head.Serving }) {
+			sound++
+		}
+	}
+	return sound, len(c.config.Ports)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
@@ -42,7 +43,9 @@ var ErrForged = errors.New("a frame does not decrypt")
 // in which they were sealed. One goroutine may seal while another opens.
 type Cipher struct {
 	// Holder is, at a seat's end, the certificate of the only replica that can open and seal the same frames.
-	Holder             place.Certificate
+	Holder place.Certificate
+	// Playing is, at that end, the key that the replica admitted.
+	Playing            chain.Key
 	sending, receiving *noise.CipherState
 }
 

@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // A seat that has just started knows neither the salt nor the replica's key. So before each call it sends a hail,
@@ -51,20 +53,21 @@ func (h *Host) Hailed(datagram []byte) []byte {
 func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dialer, error) {
 	// A process that is new to the replica needs the first notice to make its request for a lobby, and the second brings the grant.
 	var from net.Addr
-	for range 2 {
+	for range 1 + len(c.heldKeys()) {
+		var shown chain.Key
 		k := knock{purpose: purpose, seat: c.Owner, process: c.process, ticket: rand.Uint64()}
-		k.badge, _ = c.request(address)
+		k.badge, shown, _ = c.request(address)
 		hail := make([]byte, HailSize)
 		copy(hail, k.encode())
 		body, sender, answered := exchange(ctx, address, hail)
 		if !answered {
 			return DialTCP, nil
 		}
-		if err := c.learn(address, body); !errors.Is(err, Unproved) {
+		if err := c.learn(address, body, shown); !errors.Is(err, Unproved) {
 			return nil, err
 		}
 		from = sender
-		if _, granted := c.request(address); granted {
+		if _, _, granted := c.request(address); granted {
 			break
 		}
 	}
@@ -74,16 +77,16 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dia
 	}, nil
 }
 
-// request returns the request for a lobby at an address, and whether the last notice from there granted one.
-func (c *Caller) request(address string) (_ Badge, granted bool) {
+// request returns the request for a lobby at an address, the key that makes it, and whether the last notice from there granted one.
+func (c *Caller) request(address string) (_ Badge, playing chain.Key, granted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.hosts[address]
 	if h == nil {
-		return Badge{}, false
+		return Badge{}, chain.Key{}, false
 	}
 	_, granted = h.show(c.Owner, c.process)
-	return h.pair.request(h.salt, c.process), granted
+	return h.pair.request(h.salt, c.process), h.playing, granted
 }
 
 // exchange sends a hail until it is answered, or refused, or has been sent often enough.

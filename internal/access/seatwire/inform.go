@@ -39,7 +39,7 @@ func (c *Caller) Inform(ctx context.Context, address string, holder, news place.
 
 // Information returns the hail that Inform sends. It does no I/O.
 func (c *Caller) Information(holder, news place.Certificate) ([]byte, error) {
-	pair, err := newPair(c.chain, c.key, holder.Key)
+	pair, err := newPair(c.chain, c.heldKeys()[0].exchange, holder.Key)
 	if err != nil {
 		return nil, err
 	}

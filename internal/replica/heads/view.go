@@ -103,7 +103,7 @@ func (t *Teller) viewOf(own ownView, head Head) seatport.View {
 		v.Settlement = head.Settlement
 	}
 	if !own.Serving {
-		v.OldestKept = 0
+		v.OldestKept, v.Timeliness = 0, nil
 	}
 	return v
 }
@@ -119,7 +119,7 @@ func (t *Teller) readOwnView() ownView {
 		v.Height, v.Standing, v.Settlement = l.Height(), l.Standing(), seatport.SettlementOf(l)
 		seatport.SumDeposits(&v.Settlement, l, t.Applied.Inboxes.Deposited)
 		v.Recorded.Start, v.Recorded.Inbox = l.RecordedInputs()
-		v.OldestKept = t.Applied.OldestKeptEpoch(l)
+		v.OldestKept, v.Timeliness = t.Applied.OldestKeptEpoch(l), seatport.TimelinessOf(l)
 		seatport.Rule(t.Seats.Host, l, t.Applied.Era)
 		for _, seat := range l.Seats() {
 			v.Seats = append(v.Seats, seatwire.Seat{Owner: seat.Key, Playing: seat.Playing})
