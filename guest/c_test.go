@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-func build(t *testing.T, source string) (appfile.Image, error) {
+func build(t testing.TB, source string) (appfile.Image, error) {
 	path := filepath.Join(t.TempDir(), "app.c")
 	if err := os.WriteFile(path, []byte(source), 0o600); err != nil {
 		t.Fatal(err)
@@ -31,7 +31,7 @@ func build(t *testing.T, source string) (appfile.Image, error) {
 	return appbuild.Convert(linked)
 }
 
-func (w *world) deployC(t *testing.T, source string) uint32 {
+func (w *world) deployC(t testing.TB, source string) uint32 {
 	t.Helper()
 	image, err := build(t, source)
 	if err != nil {

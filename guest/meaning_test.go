@@ -93,7 +93,7 @@ func TestAConvertedProgramComputesWhatTheMachineDoes(t *testing.T) {
 			}
 		}
 	}
-	if want := appabi.Remuw + 1 + 8 + 7 + 4 + 1; len(ops) != want {
+	if want := appabi.AddConstant + 1 + 8 + 7 + 4 + 1; len(ops) != want {
 		t.Errorf("the programs had %d operations of %d", len(ops), want)
 	}
 }

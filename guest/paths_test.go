@@ -22,8 +22,10 @@ import (
 // is a fork, and the forks make a finite graph. An edge's debt is its steps, less the fuel that the kernel has checked
 // to be there on the way. The proof holds if no path from this message to the next has a positive debt.
 //
-// It assumes two things, which the tests of random images check: no store to an address that it
-// does not know hits the kernel's context or stack, and the undo log never shrinks below its start.
+// The interpreter's jump to a handler is a fork too, with a side for each operation.
+//
+// It assumes three things, which the tests of random images check: no store to an address that it does not know hits the
+// kernel's context or stack, the undo log never shrinks below its start, and the byte that chooses a handler has been masked.
 
 func TestNoPathThroughTheBuiltKernelOutrunsItsAllowance(t *testing.T) {
 	debt, forks, err := mostDebt(guest.Kernel())
@@ -32,18 +34,18 @@ func TestNoPathThroughTheBuiltKernelOutrunsItsAllowance(t *testing.T) {
 	}
 }
 
-// Each of these is a constant that some instructions take from the fuel; the compiler adds up two charges in a row.
+// Each of these is a constant that some instructions take from the fuel.
 // If the kernel skipped any, the proof must fail.
 func TestTheBoundOnPathsNoticesAMissingCharge(t *testing.T) {
 	for name, weight := range map[string]int32{
-		"a call": abi.CallFuel, "a step": appabi.StepFuel, "a branch": appabi.StepFuel + appabi.BranchFuel,
-		"common arithmetic": appabi.StepFuel + appabi.ArithmeticFuel, "a write": appabi.WriteFuel,
+		"a call": abi.CallFuel, "a step": appabi.StepFuel, "a constant": appabi.ConstantFuel, "a jump": appabi.JumpFuel,
+		"a store to the stack": appabi.StackStoreFuel, "a write": appabi.WriteFuel,
 		"a slow instruction": appabi.SlowFuel, "a byte of a result": appabi.ResultByteFuel,
 	} {
 		file := bytes.Clone(guest.Kernel())
 		for word := range slices.Chunk(file, 4) {
 			in, _ := appbuild.Instruction(binary.LittleEndian.Uint32(word), 0)
-			if in.Op == appabi.Add && in.Constant == -weight && in.Rd != 8*sp {
+			if in.Op == appabi.AddConstant && in.Constant == -weight && in.Rd != 8*sp {
 				binary.LittleEndian.PutUint32(word, binary.LittleEndian.Uint32(word)%(1<<20))
 			}
 		}
@@ -62,12 +64,15 @@ const (
 
 	// undoSteps is set aside when the log grows by an entry, and given back when it shrinks.
 	undoSteps = 16
+
+	operations, handlerBits = appabi.InstructionMask&0xff + 1, 7
 )
 
 var errUnpaidPath = errors.New("a path takes more steps than it charges")
 
 // value is what is known of a register or a word: nothing, that it is n, or that it is n more than a base.
-// One base is the part of the allowance that is not yet known to be spent, which is never negative. The other is the log's top.
+// One base is the part of the allowance that is not yet known to be spent, which is never negative. Another is the log's top.
+// The last two are a byte that has been loaded, and that byte times the size of a handler.
 type value struct {
 	base base
 	n    int64
@@ -80,6 +85,8 @@ const (
 	constant
 	fuel
 	logTop
+	operation
+	handler
 )
 
 func (v value) plus(w value) value {
@@ -165,6 +172,9 @@ func decode(file []byte) (program, error) {
 	p := program{origin: int64(m.Segments[0].Address), entry: int64(m.Program.Entry-m.Segments[0].Address) / 4}
 	for word := range slices.Chunk(m.Segments[0].Data, 4) {
 		in, _ := appbuild.Instruction(binary.LittleEndian.Uint32(word), int32(len(p.code)))
+		if in.Op == appabi.AddConstant {
+			in.Op = appabi.Add
+		}
 		p.code = append(p.code, in)
 	}
 	return p, nil
@@ -183,10 +193,14 @@ func (g program) follow(p *point, message int64) (debt int64, ended bool, _ erro
 			return 0, false, fmt.Errorf("the kernel's stack may overflow at %#x", g.origin+4*p.pc)
 		case in.Op >= appabi.Store:
 			debt += p.store(address, b, in.Op == appabi.Store+3)
+		case in.Op == appabi.Load+4:
+			result = value{operation, 0}
 		case in.Op >= appabi.Load:
 			result = p.load(address, in.Op == appabi.Load+3)
 		case in.Op == appabi.Jal:
 			result, p.returns, next = value{constant, g.origin + 4*next}, append(p.returns, next), c.n
+		case in.Op == appabi.Jalr && address.base == handler && in.Rd == 0:
+			return debt, false, nil
 		case in.Op == appabi.Jalr:
 			next = (address.n - g.origin) / 4
 			depth := slices.Index(p.returns, next)
@@ -243,6 +257,8 @@ func (p *point) store(address, v value, isWord bool) (debt int64) {
 func compute(op uint8, a, b value) value {
 	if op == appabi.Add {
 		return a.plus(b)
+	} else if op == appabi.Sll && a == (value{operation, 0}) && b == (value{constant, handlerBits}) {
+		return value{handler, 0}
 	}
 	known := map[uint8]int64{
 		appabi.Addw: int64(int32(a.n + b.n)), appabi.Sub: a.n - b.n, appabi.And: a.n & b.n, appabi.Or: a.n | b.n,
@@ -261,9 +277,23 @@ func isTaken(op uint8, a, b int64) bool {
 	}[op]
 }
 
+func (g program) sides(fork *point) int {
+	if g.code[fork.pc].Op == appabi.Jalr {
+		return operations
+	}
+	return 2
+}
+
 // branch takes one side of the fork at p. If that shows some fuel to be there, the debt falls by as much.
-func (g program) branch(p *point, taken bool) (debt int64) {
-	in := g.code[p.pc]
+func (g program) branch(p *point, side int) (debt int64) {
+	in, taken := g.code[p.pc], side == 1
+	if first := p.x[in.Rs1/8]; in.Op == appabi.Jalr {
+		if first.base != handler {
+			panic("two ways to one jump disagree on where the handlers lie")
+		}
+		p.pc = (first.n + int64(in.Constant) + int64(side)<<handlerBits - g.origin) / 4
+		return 1
+	}
 	if p.pc++; taken {
 		p.pc = int64(in.Constant)
 	}
@@ -309,10 +339,11 @@ func (g program) explore() (edges map[string][]edge, first edge, err error) {
 		if len(forks) > 100_000 {
 			return nil, first, errors.New("it charges in a loop, and never checks")
 		}
-		name, out := unexplored[0], make([]edge, 2)
-		for side := 0; side < 2 && err == nil; side++ {
+		name := unexplored[0]
+		out := make([]edge, g.sides(forks[name]))
+		for side := 0; side < len(out) && err == nil; side++ {
 			p := forks[name].clone()
-			out[side], err = reach(p, g.branch(p, side == 1))
+			out[side], err = reach(p, g.branch(p, side))
 		}
 		edges[name] = out
 	}

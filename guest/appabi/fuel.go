@@ -3,15 +3,11 @@ package appabi
 // What an application is charged, besides abi.CallFuel. Each weight covers the kernel's steps, which a test of the
 // built kernel proves. Those of stores also cover a validator's checkpoints; see journal/kernel.md.
 const (
-	// StepFuel is for each instruction. The next group comes on top of it.
-	StepFuel = 24
-
-	ArithmeticFuel = 16  // from Sll to Sub
-	RareFuel       = 24  // from Sra to Remuw
-	BranchFuel     = 12  // from Beq to Bgeu
+	// Each instruction costs one of these.
+	ConstantFuel   = 16  // AddConstant, and a branch that is not taken
+	StepFuel       = 20  // other arithmetic, a branch that is taken, and a load from the part of the stack that the call has reached
 	JumpFuel       = 24  // Jal and Jalr
-	StackLoadFuel  = 24  // in the part of the stack that the call has reached
-	StackStoreFuel = 104 // likewise
+	StackStoreFuel = 128 // a store to that part of the stack
 	SlowFuel       = 144 // any other load or store, and a system call. The next group comes on top of this.
 
 	GrowFuel       = 256 // for each 32 bytes by which the stack grows

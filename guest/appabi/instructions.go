@@ -15,7 +15,7 @@ const InstructionSize = 8
 const InstructionMask = 0xf8_f8_f8_3f
 
 // Operations that compute Rd from Rs1 and the sum of Rs2 and the constant. They have RISC-V's names and meanings.
-// The interpreter finds an operation by its bits, so the order matters.
+// The interpreter has its handlers in this order.
 const (
 	Add = iota
 	Sll
@@ -49,6 +49,9 @@ const (
 	Remw
 	Remuw
 )
+
+// AddConstant is Add with no Rs2, and costs less. Two in five instructions are constants, copies or such additions.
+const AddConstant = 28
 
 // Branches and jumps.
 const (

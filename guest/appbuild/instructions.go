@@ -60,10 +60,13 @@ func Instruction(word uint32, index int32) (in appabi.Instruction, ok bool) {
 	immediate, upper := signed>>20, signed&^0xfff
 
 	// The kernel would store a result in x0 like any other, so an instruction that has only that effect becomes this.
-	nothing := Make(appabi.Add, 0, 0, 0, 0)
+	nothing := Make(appabi.AddConstant, 0, 0, 0, 0)
 	result := func(op uint8, rs1, rs2 uint32, constant int32) appabi.Instruction {
 		if rd == 0 {
 			return nothing
+		}
+		if op == appabi.Add && rs2 == 0 {
+			op = appabi.AddConstant
 		}
 		return Make(op, rd, rs1, rs2, constant)
 	}

@@ -86,16 +86,16 @@ func leave()
 func run() {
 	c := at[context](contextAt)
 	for c.pc = codeOf(c.app()); ; {
-		c.pc, c.fuel = interpret(c.pc, c.fuel, registersAt, codeOf(c.app()), uint64(c.app().Instructions), c.stackLow, appabi.StackEnd)
+		interpret()
 		c.charge(appabi.SlowFuel)
 		switch in := at[appabi.Instruction](c.pc); {
+		case in.Op-appabi.Load < appabi.Store+4-appabi.Load:
+			c.access(in)
 		case in.Op == appabi.Sys:
 			c.systemCall()
 			c.pc += appabi.InstructionSize
-		case in.Op < appabi.Load:
+		case in.Op-appabi.Beq < appabi.Load-appabi.Beq:
 			c.fault(appabi.BadJump)
-		case in.Op < appabi.Store+4:
-			c.access(in)
 		default:
 			c.fault(appabi.BadInstruction)
 		}

@@ -11,10 +11,12 @@ import (
 // An application's stack lies at the addresses by which it knows it.
 const (
 	registersAt = 0x0100_0000 // the application's 32 registers
-	contextAt   = 0x0100_0100
+	contextAt   = registersAt + contextOffset
 	stackTop    = 0x0100_0400 // The kernel's own stack grows down toward the context.
 	logStart    = appabi.StackEnd
 	logEnd      = logStart + appabi.MaxWrites*logEntrySize
+
+	contextOffset = 0x100
 )
 
 // context is all that the kernel knows of the call or the deployment in progress.
