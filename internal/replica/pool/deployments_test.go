@@ -48,3 +48,16 @@ func TestALargeDeploymentGetsItsStepsBesideCallsThatWantThemAll(t *testing.T) {
 		t.Error("the deployment still waits")
 	}
 }
+
+func TestTheGoingRateOutbidsDeploymentsThatWaitForAllTheFuel(t *testing.T) { // bug 3320
+	c := chain.ReferenceContinuous().WithKernel()
+	c.BlockFuel, c.BlockSteps, c.CarrySteps = 1<<16, 1<<19, 1<<19
+	m := newMarket(t, c, 0)
+	for range 20 {
+		m.bid("stuffing", 3, 3*1001, deployment(1000))
+	}
+	m.block()
+	if rate := m.pool.Rates().CallUnit; rate != 4 {
+		t.Errorf("deployments that bid 3 a unit wait for fuel, and the rate is %d", rate)
+	}
+}

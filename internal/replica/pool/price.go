@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
@@ -46,7 +47,7 @@ func (f *filling[T]) price() (p rates.Rates) {
 
 	// One call can be alone in its block, so if the price followed those taken, every caller would raise it for the next.
 	steps := min(c.ReleasedSteps(rates.Hold), c.BlockSteps)
-	p.CallUnit = marginal(&u.calls, steps, func(m *userMove[T]) uint64 { return m.steps })
+	p.CallUnit = marginal(steps, func(m *userMove[T]) uint64 { return m.steps }, &u.calls, &u.deployments)
 	return p
 }
 
@@ -69,21 +70,28 @@ func outbid(bids []uint64) uint64 {
 
 // marginalPlace beats the bid that is to take the last of so many places. It takes two to set a price, since one may be void.
 func marginalPlace[T any](q *userQueue[T], places int) uint64 {
-	return marginal(q, uint64(max(places, 2)), func(*userMove[T]) uint64 { return 1 })
+	return marginal(uint64(max(places, 2)), func(*userMove[T]) uint64 { return 1 }, q)
 }
 
 // mostPriced bounds the moves that a price looks at, so that no crowd makes a block slow to build.
 const mostPriced = 4096
 
-// marginal beats the first waiting bid at which those before it, and itself, use up some room. It is 0 if all of them do not.
-func marginal[T any](q *userQueue[T], room uint64, size func(*userMove[T]) uint64) (rate uint64) {
-	var used, seen uint64
-	q.Ascend(func(m *userMove[T]) bool {
-		used, seen = used+size(m), seen+1
-		if used >= room && seen > 1 || seen == mostPriced {
-			rate = m.bid() + 1
+// marginal beats the first waiting bid at which those before it, and itself, use up some room that the queues share. It is 0 if all of them do not.
+func marginal[T any](room uint64, size func(*userMove[T]) uint64, queues ...*userQueue[T]) uint64 {
+	var best []*userMove[T]
+	for _, q := range queues {
+		var used, seen uint64
+		q.Ascend(func(m *userMove[T]) bool {
+			best, used, seen = append(best, m), used+size(m), seen+1
+			return (used < room || seen == 1) && seen < mostPriced
+		})
+	}
+	slices.SortStableFunc(best, func(a, b *userMove[T]) int { return cmp.Compare(b.bid(), a.bid()) })
+	var used uint64
+	for i, m := range best {
+		if used += size(m); used >= room && i > 0 || i+1 == mostPriced {
+			return m.bid() + 1
 		}
-		return rate == 0
-	})
-	return rate
+	}
+	return 0
 }
