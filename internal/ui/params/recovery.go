@@ -41,8 +41,9 @@ const (
 	proofPerMessage = (1 + 22*32.0) / parts.PartMessages
 )
 
-// MostReplays is how many confirmed epochs a validator downloads ahead of the one that it executes.
-const MostReplays = 512
+// MostReplays is how many confirmed epochs a validator downloads ahead of the one that it executes. It is more than
+// can be unrecorded on the default constants, even if an epoch closes in every block.
+const MostReplays = 1024
 
 // Recovery is the slowest return of a validator that has lost its disk. A minority of the
 // replicas is down, every other seat downloads too, every number is as random as the rules allow,
