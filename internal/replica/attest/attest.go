@@ -123,6 +123,7 @@ func stateMove(m *api.Move, block *uint64) statement {
 	if m.Sum() > 0 {
 		s["dollars"] = receipt.Dollars(m.Amount)
 	}
+	nameApplication(s, m.App, m.Limit)
 	at := func(name string, when *api.Moment) {
 		s[name+"_height"], s[name+"_time"] = decimal(when.Height), when.Time.AsTime().Format(time.RFC3339)
 		*block = when.Height
@@ -150,6 +151,16 @@ func stateMove(m *api.Move, block *uint64) statement {
 		at("refunded", m.Refund.At)
 	}
 	return s
+}
+
+// nameApplication gives a call's limit a name of its own, so that nobody takes it for money that moved.
+func nameApplication(s statement, id string, limit uint64) {
+	if id != "" {
+		s["app"] = id
+	}
+	if limit > 0 {
+		s["limit_dollars"] = receipt.Dollars(limit)
+	}
 }
 
 // stateOrder works the id out itself. If it trusted a caller for an id's expiry, it would call any waiting move expired.
@@ -180,6 +191,10 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool
 	*block = e.Expiry
 	s := statement{"fact": receipt.Expired, "id": id, "kind": e.Move.Kind().String(), "sender": e.Sender.String(), "expiry": decimal(e.Expiry)}
 	s["tag"] = string(chain.ExtrasOf(e.Move).Tag)
+	if app := chain.AppOf(e.Move); !app.IsZero() {
+		call, _ := e.Move.(chain.Call)
+		nameApplication(s, app.String(), call.Limit)
+	}
 	to, amount := chain.Money(e.Move)
 	if to != (chain.Key{}) {
 		s["to"] = to.String()
