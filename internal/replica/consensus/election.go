@@ -37,6 +37,23 @@ func (c *core) stood() {
 	}
 }
 
+func (c *core) streamBegan(from ID) { c.streamsFrom[from]++ }
+
+// streamEnded forgets a leader whose last stream has ended.
+//
+// When a process dies its kernel ends its streams, so its followers need not wait out the timeout. They stand in the order of their
+// places after the leader's, two ticks apart, and so seldom split the vote. If the leader lives after all, those who still
+// hear it refuse the pre-vote, and its next heartbeat puts this replica right.
+func (c *core) streamEnded(from ID) {
+	if c.streamsFrom[from]--; c.streamsFrom[from] > 0 || c.view().Leader != from {
+		return
+	}
+	c.out.err = c.raft.ForgetLeader()
+	places := uint64(len(c.peers) + 1)
+	after := (uint64(c.id) + places - uint64(from)) % places
+	c.retryAfter(2*after - 1)
+}
+
 func (c *core) retryAfter(ticks uint64) {
 	s := c.raft.BasicStatus()
 	c.election.retryAt, c.election.state, c.election.term = c.now+ticks, s.RaftState, s.GetTerm()

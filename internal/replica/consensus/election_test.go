@@ -70,3 +70,70 @@ func TestACandidateThatAskedAMomentTooSoonCostsNoSecondTimeout(t *testing.T) {
 		}))
 	}
 }
+
+// endStreams has a replica see two streams from a peer begin, and some of them end.
+func (w *world) endStreams(at *replica, from ID, ended int) {
+	w.step(at, func(c *core) {
+		c.streamBegan(from)
+		c.streamBegan(from)
+		for range ended {
+			c.streamEnded(from)
+		}
+	})
+}
+
+func TestWhenTheLeadersStreamsEndTheNextPlaceLeadsWithinATick(t *testing.T) {
+	for seed := range uint64(20) {
+		must(t, play(t, 5, seed, func(w *world) {
+			s := w.killLeader()
+			dead := s[0].core.view().Leader
+			for _, r := range s {
+				w.endStreams(r, dead, 2)
+			}
+			if w.pass(1, everything); !w.at(dead%5 + 1).core.view().Leading {
+				t.Errorf("seed %d: the place after %d does not lead", seed, dead)
+			}
+		}))
+	}
+}
+
+func TestWhenTheNextPlaceIsDownTooTheOneAfterItLeadsTwoTicksLater(t *testing.T) {
+	for seed := range uint64(20) {
+		must(t, play(t, 5, seed, func(w *world) {
+			s := w.killLeader()
+			dead := s[0].core.view().Leader
+			next := w.at(dead%5 + 1)
+			w.crash(next, 0)
+			for _, r := range s {
+				if r != next {
+					w.endStreams(r, dead, 2)
+				}
+			}
+			if w.pass(3, everything); !w.at(next.id%5 + 1).core.view().Leading {
+				t.Errorf("seed %d: the second place after %d does not lead", seed, dead)
+			}
+		}))
+	}
+}
+
+func TestStreamsThatEndDoNotDeposeALeaderThatLives(t *testing.T) {
+	for _, c := range []struct{ followers, ended int }{{2, 2}, {4, 1}} {
+		for seed := range uint64(20) {
+			must(t, play(t, 5, seed, func(w *world) {
+				w.found()
+				w.pass(2, everything)
+				before := w.at(1).core.view()
+				for i := range ID(c.followers) {
+					w.endStreams(w.at((before.Leader+i)%5+1), before.Leader, c.ended)
+				}
+				w.pass(4, func(p packet) bool { return p.from != before.Leader }) // It is slow to call again.
+				w.pass(2*electionTicks, everything)
+				for _, r := range w.replicas {
+					if after := r.core.view(); after.Leader != before.Leader || after.Term != before.Term {
+						t.Errorf("%+v, seed %d: replica %d went from %+v to %+v", c, seed, r.id, before, after)
+					}
+				}
+			}))
+		}
+	}
+}

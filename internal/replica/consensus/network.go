@@ -85,6 +85,8 @@ func (m *Member) failureLogger(peer ID, s streams) func(error) {
 }
 
 func (m *Member) serveStream(from place.Certificate, conn net.Conn) {
+	m.step(func(c *core) { c.streamBegan(ID(from.Place)) })
+	defer m.step(func(c *core) { c.streamEnded(ID(from.Place)) })
 	err := codec.Receive(stream.DeadlineConn{Conn: conn, Patience: m.patience}, m.tickEvery, func(e stream.Envelope) { m.hear(from, e) })
 	m.logger.Debug("a peer's stream closed", "peer", from.Place, "error", err)
 }
