@@ -31,9 +31,13 @@ func (l *Leader) Run(ctx context.Context) error {
 	l.pool.WithholdData(l.WithholdsData)
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
-	for due, firstTick := l.schedule(); ; {
-		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, l.BlockTime)))); err != nil {
+	for schedule := l.schedule(); ; {
+		if err := l.gather(ctx, time.After(time.Until(cutAt(schedule.next(), time.Now(), away, l.BlockTime)))); err != nil {
 			return err
+		}
+		if schedule.extra && l.pool.Len() == 0 {
+			schedule.advance(time.Now())
+			continue
 		}
 		cannotLeave := refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()}
 		l.Applied.Look(func(rules *ledger.Ledger) {
@@ -41,9 +45,9 @@ func (l *Leader) Run(ctx context.Context) error {
 			cannotLeave = refusalsBefore(rules, &gate, cannotLeave)
 		})
 		lane, now, refused := term.Cut(), time.Now(), false
-		lane.Tick = lane.Tick && !now.Before(firstTick)
-		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
-		due = nextDue(due, now, l.BlockTime)
+		lane.Tick = lane.Tick && schedule.mayTick(now)
+		l.Metrics.DelaySeconds.Observe(max(now.Sub(schedule.next()), 0).Seconds())
+		schedule.advance(now)
 		l.pool.EndWith(func(d *ledger.Draft) {
 			l.hold(d, cannotLeave)
 			l.agree(d, lane.Endorsements)

@@ -71,8 +71,8 @@ func New(cfg Config, term uint64) *Leader {
 	return l
 }
 
-// schedule returns when the term's first block is due, and the earliest time for a tick. No wall clock can hasten the latter.
-func (l *Leader) schedule() (due, firstTick time.Time) {
+// schedule begins the term's schedule, from the age of the last block.
+func (l *Leader) schedule() schedule {
 	head, _ := l.Applied.Head.Get()
 	age := time.Since(head.AppliedAt)
 	l.Applied.Look(func(rules *ledger.Ledger) {
@@ -81,35 +81,7 @@ func (l *Leader) schedule() (due, firstTick time.Time) {
 			age = max(age, time.Since(built))
 		}
 	})
-	return firstDue(time.Now(), age, l.BlockTime), head.AppliedAt.Add(l.BlockTime)
-}
-
-// firstDue is when a term's first block is due, given the age of the last. One that is late counts as half a block
-// late, so a second soon takes what the first had no time for of an election's backlog.
-func firstDue(now time.Time, age, blockTime time.Duration) time.Time {
-	if age > blockTime {
-		return now.Add(-blockTime / 2)
-	}
-	return now.Add(blockTime - age)
-}
-
-// nextDue is when the block after one is due, if that one was due at due and built at built.
-// Blocks keep their schedule though one is late. Those that were missed are not made up, and
-// neither is one that would come hard on the heels of the late one.
-func nextDue(due, built time.Time, blockTime time.Duration) time.Time {
-	return due.Add(blockTime * (1 + (built.Sub(due)+blockTime/4)/blockTime))
-}
-
-// cutAt is when to build a block that is due at a time, if the leader is now back from one that took it away for so long.
-//
-// No move is taken in during a commit. So the block leaves a little time for those that
-// have piled up, or it would be built without bids that came long before it. That is the same however many there are.
-func cutAt(due, now time.Time, away, blockTime time.Duration) time.Time {
-	caughtUp := now.Add(min(away, blockTime) / 4)
-	if caughtUp.After(due) {
-		return caughtUp
-	}
-	return due
+	return newSchedule(time.Now(), age, head.AppliedAt, l.BlockTime)
 }
 
 // gather takes in the public's moves until the block is to be cut. Nothing that the public sends can make that sooner, or later by more than one queue takes.
