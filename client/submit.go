@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/failover"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -30,7 +31,7 @@ const surelyFits = 64 << 10
 // SubmitRaw is Submit for an envelope that is already encoded.
 func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receipt, error) {
 	var answer *api.SubmitResponse
-	err := c.retry(ctx, c.pace()*5/4, func(ctx context.Context, r replica) (err error) {
+	err := c.retry(ctx, failover.Late(c.pace()), func(ctx context.Context, r replica) (err error) {
 		answer, err = r.Submit(ctx, &api.SubmitRequest{Envelope: envelope})
 		if errors.Is(err, errTooLarge) || connect.CodeOf(err) == connect.CodeResourceExhausted && len(envelope) > surelyFits {
 			return chain.Oversized

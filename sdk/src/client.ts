@@ -424,7 +424,7 @@ export class Client {
   async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
     this.#keepTo(order);
     checkRequest(Ledger.method.submit, { envelope });
-    const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
+    const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 9 / 8);
     if (refusal === 'expired' || receipts[0]?.reason === 'expired') await this.confirmExpired(order, options);
     if (refusal) throw new Refusal(refusal, order);
     const receipt = receiptFor(order, receipts[0]);

@@ -53,12 +53,17 @@ func newCrowd(ctx context.Context, addrs []string) *crowd {
 	return c
 }
 
-// insist asks one replica after another until it has an answer, and steps and pauses as the Go client does.
+// insist asks one replica after another until it has an answer, and hedges, steps and pauses as the Go client does.
 func (c *crowd) insist(ctx context.Context, w *record.Writer, via int, envelope []byte, due time.Time, blockTime time.Duration) (chain.Receipt, error) {
 	stride := failover.Stride(len(c.replicas), uint64(via/len(c.replicas)))
 	for tries := 1; ; tries++ {
 		c.greeter.awaitCore()
-		receipt, err := c.submit(ctx, w, via+tries*stride, envelope, due)
+		try, end := ctx, func() {}
+		if tries == 1 && len(c.replicas) > 1 {
+			try, end = c.hedged(ctx, via+stride, via+2*stride, blockTime)
+		}
+		receipt, err := c.submit(try, w, via+tries*stride, envelope, due)
+		end()
 		switch {
 		case err != nil || receipt.Reason != chain.Busy || ctx.Err() != nil:
 			return receipt, err
