@@ -3,7 +3,6 @@ package drill
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,24 +10,7 @@ import (
 	"time"
 )
 
-// These read what Linux says of its scheduler. On another system they find that nobody has waited.
-
-// waitsOf looks at each thread of some processes. One that has ended has none.
-func waitsOf(pids ...int) waits {
-	w := waits{}
-	for _, pid := range pids {
-		dir := fmt.Sprintf("/proc/%d/task", pid)
-		threads, _ := os.ReadDir(dir)
-		for _, thread := range threads {
-			text, _ := os.ReadFile(filepath.Join(dir, thread.Name(), "schedstat"))
-			var ran, waited time.Duration
-			if _, err := fmt.Sscan(string(text), &ran, &waited); err == nil {
-				w[thread.Name()] = waited
-			}
-		}
-	}
-	return w
-}
+// These read what Linux says of its scheduler. On another system they find no idle time.
 
 // idleTime is how long some cores have had nothing to run, in all.
 func idleTime(cores []int) (idle time.Duration) {
