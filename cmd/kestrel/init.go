@@ -41,6 +41,7 @@ type initCmd struct {
 	// validator to be safe, watchers for balances and verdicts (journal/verdicts.md), and providers for fast withdrawals, whose gain
 	// is given beside withdrawCmd.Fast (journal/quotes.md). The other gains were not measured.
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
+	Twins      []string `aliases:"twin" env:"-" placeholder:"HOST:PORT" help:"The same for each seat's second validator, which has the same key. By default, 50 ports higher on its own loopback."`
 	Watchers   []string `aliases:"watcher" env:"-" placeholder:"HOST:PORT" help:"Where each watcher will serve balances, verdicts and the explorer."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
 
@@ -108,7 +109,7 @@ func (c *initCmd) Run(context.Context) error {
 	}
 	layout := setup.Layout{
 		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Beacons: c.Beacons, WithoutUplink: len(c.Without) > 0,
-		Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
+		Validators: c.Validators, WithTwins: true, Twins: c.Twins, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
 	}
 	bounded := params.IsCustom(c.elf()) && !c.TimedGuest && !layout.IsTrial(c.Trial) && c.Scenario == ""
 	plan, err := c.planFor(layout, bounded)
@@ -128,11 +129,14 @@ func (c *initCmd) Run(context.Context) error {
 		return err
 	}
 	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the daemon there:\n\n", g.ID(), c.Dir)
-	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Watchers, written.Providers) {
+	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Twins, written.Watchers, written.Providers) {
 		fmt.Printf("  %-24s kestrel %s --config %s\n", d.API, d.Command, filepath.Join(d.Name, setup.ConfigFile))
 	}
 	for _, beacon := range c.Beacons {
 		fmt.Printf("  %-24s kestrel beacon --listen %s\n", beacon, beacon[strings.LastIndex(beacon, ":"):])
+	}
+	if len(written.Twins) > 0 {
+		fmt.Println("\nEach twin has the seat and the key of the validator with its number. Run the two at different sites, and either can fail.")
 	}
 	c.explainStart(g.Trial, written.Replicas)
 	b := plan.Constants.Bounds()
@@ -235,7 +239,7 @@ func (c *initCmd) explainKeys() {
 			keydir.KeyFile, len(c.Replicas), keydir.CertificateFile)
 	}
 	if len(c.ValidatorKeys)+len(c.ProviderKeys) > 0 {
-		fmt.Println("The operator of a validator or a provider whose key you gave saves it in the file that its config.toml names.")
+		fmt.Println("The operator of a validator or a provider whose key you gave saves it in the file that its config.toml names, and likewise for a twin.")
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 
 type joinCmd struct {
 	Watcher   joinWatcherCmd   `cmd:"" help:"Write a watcher's directory, from one replica's address and the chain's id."`
-	Validator joinValidatorCmd `cmd:"" help:"Write a validator's directory likewise, with a new playing key."`
+	Validator joinValidatorCmd `cmd:"" help:"Write the directories of a seat's two validators likewise, with a new playing key."`
 }
 
 type joinFlags struct {
@@ -67,19 +68,25 @@ func (c *joinWatcherCmd) Run(ctx context.Context) error {
 
 type joinValidatorCmd struct {
 	joinFlags
-	Owner     chain.Key `required:"" env:"-" placeholder:"ADDRESS" help:"The account that stakes for the seat. Keep its key off this machine."`
-	Out       string    `env:"-" type:"path" default:"validator" placeholder:"DIR" help:"The directory to make."`
-	Listen    string    `env:"-" default:"127.0.0.1:7601" help:"The address of its status and metrics."`
-	SeatPorts []string  `env:"-" placeholder:"ADDR" help:"Every replica's port for seats, in the order of their numbers, in place of those that the replica lists."`
+	Owner      chain.Key `required:"" env:"-" placeholder:"ADDRESS" help:"The account that stakes for the seat. Keep its key off this machine."`
+	Out        string    `env:"-" type:"path" default:"validator" placeholder:"DIR" help:"The directory to make. The twin's has -twin after that name."`
+	Listen     string    `env:"-" default:"127.0.0.1:7601" help:"The address of its status and metrics."`
+	TwinListen string    `env:"-" placeholder:"ADDR" help:"The same for its twin. By default, 50 ports higher on loopback."`
+	SeatPorts  []string  `env:"-" placeholder:"ADDR" help:"Every replica's port for seats, in the order of their numbers, in place of those that the replica lists."`
 }
 
 func (c *joinValidatorCmd) Run(ctx context.Context) error {
 	_, playing, err := ed25519.GenerateKey(nil)
+	twin := filepath.Clean(c.Out) + "-twin"
 	if err == nil {
-		err = c.join(ctx, c.Out, setup.Newcomer{Listen: c.Listen, Playing: playing, Owner: c.Owner, SeatPorts: c.SeatPorts})
+		err = c.join(ctx, c.Out, setup.Newcomer{
+			Listen: c.Listen, Playing: playing, Owner: c.Owner, SeatPorts: c.SeatPorts,
+			TwinDir: twin, TwinListen: cmp.Or(c.TwinListen, setup.TwinListen(c.Listen)),
+		})
 	}
 	if err == nil {
-		fmt.Printf("\nIt waits for a seat. Where the key of %s is, run:\n\n    kestrel bond\n    kestrel playing-key %s\n", c.Owner, chain.KeyOf(playing))
+		fmt.Printf("\nIts twin has the same key, so that either can fail. Start that at another site:\n\n    kestrel validator --config %q\n", filepath.Join(twin, setup.ConfigFile))
+		fmt.Printf("\nThey wait for a seat. Where the key of %s is, run:\n\n    kestrel bond\n    kestrel playing-key %s\n", c.Owner, chain.KeyOf(playing))
 	}
 	return err
 }

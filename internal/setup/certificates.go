@@ -40,7 +40,7 @@ type TLS struct {
 // only a chain that is all on loopback can do without.
 func (l *Layout) Secure() error {
 	var hosts []string
-	for _, addr := range slices.Concat(l.Replicas, l.Validators, l.Watchers, l.Providers) {
+	for _, addr := range slices.Concat(l.Replicas, l.Validators, l.Twins, l.Watchers, l.Providers) {
 		host, _, _ := splitAddr(addr)
 		hosts = append(hosts, host)
 	}

@@ -5,6 +5,7 @@
 //
 //	replica1/    config.toml  genesis/  credentials/   data/
 //	validator1/  config.toml            validator.key  data/
+//	twin1/       the same, for the seat's second validator
 //	watcher1/    config.toml  genesis/                 data/
 //	provider1/   config.toml  genesis/  provider.key   data/
 //
@@ -42,6 +43,7 @@ const (
 type Daemons struct {
 	Replicas   []Listing `json:"replicas"`
 	Validators []Listing `json:"validators"`
+	Twins      []Listing `json:"twins,omitempty"` // Each has the seat and the key of the validator in its place.
 	Watchers   []Listing `json:"watchers,omitempty"`
 	Providers  []Listing `json:"providers,omitempty"`
 }
@@ -64,7 +66,7 @@ func (l Layout) Daemons() Daemons {
 		}
 		return listings
 	}
-	all := Daemons{list("replica", l.Replicas), list("validator", l.Validators), list("watcher", l.Watchers), list("provider", l.Providers)}
+	all := Daemons{list("replica", l.Replicas), list("validator", l.Validators), l.twins(), list("watcher", l.Watchers), list("provider", l.Providers)}
 	for i := range all.Replicas {
 		all.Replicas[i].Peer, all.Replicas[i].SeatPort = l.Peers[i], l.SeatPorts[i]
 	}

@@ -36,6 +36,8 @@ type Newcomer struct {
 	Playing ed25519.PrivateKey
 	// Owner holds a validator's seat.
 	Owner chain.Key
+	// TwinDir, if set, lies beside the node's own. It is the directory of the seat's second validator, which listens at TwinListen.
+	TwinDir, TwinListen string
 	// SeatPorts, if set, replaces what the replica says.
 	SeatPorts []string
 }
@@ -51,8 +53,10 @@ func (n Newcomer) Command() string {
 // Join writes a new node's directory from what one replica says. The directory appears whole or not at all.
 func Join(ctx context.Context, dir string, replica api.DirectoryClient, n Newcomer) error {
 	dir = filepath.Clean(dir)
-	if _, err := os.Lstat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(err, fmt.Errorf("%s is taken; name a new directory with --out", dir))
+	for _, fresh := range []string{dir, n.TwinDir} {
+		if _, err := os.Lstat(fresh); !errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(err, fmt.Errorf("%s is taken; name a new directory with --out", fresh))
+		}
 	}
 	list, err := persist(ctx, replica.Addresses, &api.AddressesRequest{})
 	if err != nil {
@@ -87,6 +91,11 @@ func Join(ctx context.Context, dir string, replica api.DirectoryClient, n Newcom
 	} else {
 		w.joinAsValidator(node, n, list.Replicas)
 	}
+	twin := Listing{Name: "twin", Command: n.Command()}
+	if second := n; n.TwinDir != "" {
+		second.Listen = n.TwinListen
+		w.joinAsValidator(twin, second, list.Replicas)
+	}
 	if w.err != nil {
 		return w.err
 	}
@@ -95,7 +104,10 @@ func Join(ctx context.Context, dir string, replica api.DirectoryClient, n Newcom
 			return err
 		}
 	}
-	return os.Rename(filepath.Join(draft, node.Name), dir)
+	if err := os.Rename(filepath.Join(draft, node.Name), dir); err != nil || n.TwinDir == "" {
+		return err
+	}
+	return os.Rename(filepath.Join(draft, twin.Name), n.TwinDir)
 }
 
 // reachMost fails unless most of the addresses lead to the chain. A replica announces what its settings say, and it may have moved since.

@@ -43,6 +43,10 @@ type Layout struct {
 	Watchers   []string
 	Providers  []string
 
+	// WithTwins gives each seat a second validator. Twins has their addresses, in the same order, or none if those are not known.
+	WithTwins bool
+	Twins     []string
+
 	// These are each provider's settings of those names.
 	ApprovedGuests, ApprovedConstants []string
 	// WithoutUplink is the operator's statement that no three replicas share an uplink, so that they need no beacon.
@@ -116,6 +120,9 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	for i, d := range w.daemons.Validators {
 		w.writeValidator(i, d)
 	}
+	for i, d := range w.daemons.Twins {
+		w.writeValidator(i, d)
+	}
 	for i, d := range w.daemons.Watchers {
 		w.writeDaemon(d, provider.WatcherConfig{Listen: listenAddr(d.API), Watching: w.watching(i, d), WalletConfig: w.wallet()})
 	}
@@ -169,7 +176,7 @@ func (w *writer) ownNames() []string {
 	if w.Credentials != nil {
 		ofEach = append(ofEach, filepath.Join(CredentialsDir, keydir.KeyFile), filepath.Join(CredentialsDir, keydir.CertificateFile))
 	}
-	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Watchers, w.daemons.Providers) {
+	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Twins, w.daemons.Watchers, w.daemons.Providers) {
 		for _, name := range ofEach {
 			names = append(names, filepath.Join(d.Name, name))
 		}
@@ -180,7 +187,7 @@ func (w *writer) ownNames() []string {
 // freshPaths lists what Write makes, apart from whatever is there already.
 func (w *writer) freshPaths() (paths []string) {
 	names := append(w.ownNames(), DaemonsFile)
-	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Watchers, w.daemons.Providers) {
+	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Twins, w.daemons.Watchers, w.daemons.Providers) {
 		names = append(names, d.Name)
 	}
 	for _, name := range names {
@@ -305,6 +312,9 @@ func (w *writer) writeValidator(i int, d Listing) {
 		Chain: w.genesis.ID().String(), Authority: w.genesis.Authority.String(),
 		DataDir: DataDir, Listen: listenAddr(d.API), Public: w.public(),
 	}
+	if !d.TLS {
+		config.TLSCert, config.TLSKey = "", ""
+	}
 	for _, r := range w.daemons.Replicas {
 		config.SeatPorts = append(config.SeatPorts, w.route(d, r, r.SeatPort))
 	}
@@ -325,7 +335,7 @@ func (w *writer) writeDaemon(d Listing, config any) {
 	w.note(err)
 	header := fmt.Sprintf("# Run with: kestrel %s --config %s\n# Every key is listed by: kestrel %[1]s --help\n\n", d.Command, ConfigFile)
 	w.writeFile(d.Name, ConfigFile, append([]byte(header), text...), 0o644)
-	if w.TLS == nil {
+	if !d.TLS {
 		return
 	}
 	host, _, _ := splitAddr(d.API)

@@ -28,7 +28,7 @@ func (d *director) amend(number int) error {
 	}
 	p.Terms.Constants = a.Constants
 	if a.Stipend > 0 {
-		p.Terms.Defenders, p.Terms.Stipend = d.layout.Owners, a.Stipend
+		p.Terms.Defenders, p.Terms.Stipend = d.honestOwners(), a.Stipend
 	}
 	if a.ELF != nil {
 		err = p.Install(a.ELF)

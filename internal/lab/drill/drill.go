@@ -257,7 +257,7 @@ func (s *supervisor) closeRecord(observer *record.Observer) error {
 		epochs = s.flow.paidEpoch
 	}
 	s.record.Note(record.Note{
-		Honest: s.layout.Owners, Providers: keysOf(s.buyers), Complete: true, Epochs: epochs, Imposed: s.censorship.imposed,
+		Honest: s.honestOwners(), Providers: keysOf(s.buyers), Complete: true, Epochs: epochs, Imposed: s.censorship.imposed,
 		Faulted: s.injector.faulted, Hindered: s.injector.hindrances.end(time.Now()), StarvedLeader: s.starvedLeader.lapses, StarvedHonest: s.starvedHonest.lapses,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)

@@ -79,11 +79,15 @@ func keysOf(secrets []ed25519.PrivateKey) []chain.Key {
 	return keys
 }
 
+// honestOwners names each honest seat once, though it may have two validators.
+func (s *stage) honestOwners() []chain.Key { return slices.Compact(slices.Clone(s.layout.Owners)) }
+
 // found makes the chain, and starts its record in place of any earlier one.
 func (s *stage) found(guest []byte) (err error) {
 	for i := range s.Validators.Honest {
-		s.keys = append(s.keys, s.secretOf("honest validator", i+1))
-		s.owners = append(s.owners, s.secretOf("owner of a seat", i+1))
+		seat := i%s.Validators.HonestSeats() + 1
+		s.keys = append(s.keys, s.secretOf("honest validator", seat))
+		s.owners = append(s.owners, s.secretOf("owner of a seat", seat))
 	}
 	s.layout.Owners = keysOf(s.owners)
 	s.layout.Replicas = make([]string, scenario.Replicas) // layOut fills them in
@@ -100,7 +104,7 @@ func (s *stage) found(guest []byte) (err error) {
 	}
 	s.genesis, err = setup.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority, Trial: true, Stake: s.AtHighestBond().Bond,
-		Users: users, Validators: keysOf(s.keys), Owners: s.layout.Owners, Providers: providers, Others: s.AttackPlan().Accounts(s.AtHighestBond()),
+		Users: users, Validators: slices.Compact(keysOf(s.keys)), Owners: s.honestOwners(), Providers: providers, Others: s.AttackPlan().Accounts(s.AtHighestBond()),
 	}.Genesis()
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 		}
 		old, defended = a.Constants, defended || a.Stipend > 0
 		if defended {
-			a.Constants.Seats += uint64(s.Validators.Honest)
+			a.Constants.Seats += uint64(s.Validators.HonestSeats())
 		}
 	}
 	return nil

@@ -28,6 +28,9 @@ func (s *Scenario) checkMarket(d *document) error {
 func (s *Scenario) checkLoad(d *document) error { return d.locate(s.LoadPlan().Validate()) }
 
 func (s *Scenario) checkAttacks(d *document) error {
+	if s.Validators.Twins && s.Validators.Honest != 2 {
+		return d.errorf("validators.twins", "needs honest = 2")
+	}
 	if s.Validators.HonestCores == 0 {
 		return d.errorf("validators.honest_cores", "must be 1 or more")
 	}

@@ -27,7 +27,7 @@ func (s *Scenario) settleConstants(d *document) error {
 	if !d.has("chain.unbond_blocks") {
 		c.UnbondBlocks = drillUnbondBlocks
 	}
-	validators := uint64(s.Validators.Honest + s.Validators.Dishonest + s.standIns())
+	validators := uint64(s.Validators.HonestSeats() + s.Validators.Dishonest + s.standIns())
 	derive("seats", &c.Seats, max(c.Seats, validators), "to seat every validator")
 	if validators > c.Seats {
 		return d.errorf("chain.seats", "is %d, but there are %d validators", c.Seats, validators)

@@ -79,10 +79,19 @@ type Ledger struct {
 
 // Validators is the [validators] table.
 type Validators struct {
-	Honest      int `toml:"honest"`
-	HonestCores int `toml:"honest_cores"`
-	Dishonest   int `toml:"dishonest"`
-	Watchers    int `toml:"watchers"` // a drill runs one even if this is 0
+	Honest      int  `toml:"honest"`
+	HonestCores int  `toml:"honest_cores"`
+	Dishonest   int  `toml:"dishonest"`
+	Watchers    int  `toml:"watchers"` // a drill runs one even if this is 0
+	Twins       bool `toml:"twins"`    // the two honest ones share a seat and its key
+}
+
+// HonestSeats is how many seats the honest validators have.
+func (v Validators) HonestSeats() int {
+	if v.Twins {
+		return 1
+	}
+	return v.Honest
 }
 
 // Providers is the [providers] table.
@@ -272,7 +281,7 @@ func (s *Scenario) fillIn(d *document) {
 		s.Epochs = int(needed)
 	}
 	if v := &s.Validators; !d.has("validators.dishonest") && len(s.Attacks)+len(s.Floods) > 0 {
-		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.Honest-s.standIns())
+		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.HonestSeats()-s.standIns())
 	}
 	s.fillInMarket(d)
 	s.TraceSteps, s.Load.Withdrawals = repeatLast(s.TraceSteps, s.Epochs), repeatLast(s.Load.Withdrawals, s.Epochs)
