@@ -250,7 +250,7 @@ func (e *Event) Judge(account chain.Key, verdict *VerdictResponse) {
 func (w *Withdrawal) Differs(old *Withdrawal) bool {
 	const putBack = 20 // blocks, as when a seat fails to sign and a whole window must pass
 	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || w.Delayed != old.GetDelayed() || (w.Expected == nil) != (old.GetExpected() == nil) ||
-		w.Expected.GetHeight() > old.GetExpected().GetHeight()+putBack
+		(w.Owed == nil) != (old.GetOwed() == nil) || w.Expected.GetHeight() > old.GetExpected().GetHeight()+putBack
 }
 
 // ChainID is the chain's id. It is zero if the answer is malformed.

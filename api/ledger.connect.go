@@ -48,6 +48,8 @@ const (
 	LedgerApplicationProcedure = "/kestrel.v1.Ledger/Application"
 	// LedgerSeatsProcedure is the fully-qualified name of the Ledger's Seats RPC.
 	LedgerSeatsProcedure = "/kestrel.v1.Ledger/Seats"
+	// LedgerDebtsProcedure is the fully-qualified name of the Ledger's Debts RPC.
+	LedgerDebtsProcedure = "/kestrel.v1.Ledger/Debts"
 	// LedgerEpochProcedure is the fully-qualified name of the Ledger's Epoch RPC.
 	LedgerEpochProcedure = "/kestrel.v1.Ledger/Epoch"
 	// LedgerGameProcedure is the fully-qualified name of the Ledger's Game RPC.
@@ -92,6 +94,8 @@ type LedgerClient interface {
 	Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error)
 	// Seats lists the validators.
 	Seats(context.Context, *SeatsRequest) (*SeatsResponse, error)
+	// Debts says what the escrow owes and cannot yet pay, and to whom.
+	Debts(context.Context, *DebtsRequest) (*DebtsResponse, error)
 	// Epoch reads an epoch.
 	Epoch(context.Context, *EpochRequest) (*EpochResponse, error)
 	// Game reads the game that is being played.
@@ -175,6 +179,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Seats")),
 			connect.WithClientOptions(opts...),
 		),
+		debts: connect.NewClient[DebtsRequest, DebtsResponse](
+			httpClient,
+			baseURL+LedgerDebtsProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Debts")),
+			connect.WithClientOptions(opts...),
+		),
 		epoch: connect.NewClient[EpochRequest, EpochResponse](
 			httpClient,
 			baseURL+LedgerEpochProcedure,
@@ -248,6 +258,7 @@ type ledgerClient struct {
 	account     *connect.Client[AccountRequest, AccountResponse]
 	application *connect.Client[ApplicationRequest, ApplicationResponse]
 	seats       *connect.Client[SeatsRequest, SeatsResponse]
+	debts       *connect.Client[DebtsRequest, DebtsResponse]
 	epoch       *connect.Client[EpochRequest, EpochResponse]
 	game        *connect.Client[GameRequest, GameResponse]
 	move        *connect.Client[MoveRequest, MoveResponse]
@@ -322,6 +333,15 @@ func (c *ledgerClient) Application(ctx context.Context, req *ApplicationRequest)
 // Seats calls kestrel.v1.Ledger.Seats.
 func (c *ledgerClient) Seats(ctx context.Context, req *SeatsRequest) (*SeatsResponse, error) {
 	response, err := c.seats.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Debts calls kestrel.v1.Ledger.Debts.
+func (c *ledgerClient) Debts(ctx context.Context, req *DebtsRequest) (*DebtsResponse, error) {
+	response, err := c.debts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -440,6 +460,8 @@ type LedgerHandler interface {
 	Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error)
 	// Seats lists the validators.
 	Seats(context.Context, *SeatsRequest) (*SeatsResponse, error)
+	// Debts says what the escrow owes and cannot yet pay, and to whom.
+	Debts(context.Context, *DebtsRequest) (*DebtsResponse, error)
 	// Epoch reads an epoch.
 	Epoch(context.Context, *EpochRequest) (*EpochResponse, error)
 	// Game reads the game that is being played.
@@ -517,6 +539,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		LedgerSeatsProcedure,
 		svc.Seats,
 		connect.WithSchema(ledgerMethods.ByName("Seats")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerDebtsHandler := connect.NewUnaryHandlerSimple(
+		LedgerDebtsProcedure,
+		svc.Debts,
+		connect.WithSchema(ledgerMethods.ByName("Debts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerEpochHandler := connect.NewUnaryHandlerSimple(
@@ -597,6 +625,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerApplicationHandler.ServeHTTP(w, r)
 		case LedgerSeatsProcedure:
 			ledgerSeatsHandler.ServeHTTP(w, r)
+		case LedgerDebtsProcedure:
+			ledgerDebtsHandler.ServeHTTP(w, r)
 		case LedgerEpochProcedure:
 			ledgerEpochHandler.ServeHTTP(w, r)
 		case LedgerGameProcedure:
@@ -656,6 +686,10 @@ func (UnimplementedLedgerHandler) Application(context.Context, *ApplicationReque
 
 func (UnimplementedLedgerHandler) Seats(context.Context, *SeatsRequest) (*SeatsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Seats is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Debts(context.Context, *DebtsRequest) (*DebtsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Debts is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Epoch(context.Context, *EpochRequest) (*EpochResponse, error) {

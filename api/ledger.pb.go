@@ -32,7 +32,7 @@ const (
 	Stage_STAGE_CLAIMED Stage = 2
 	// Its epoch has rival claims, and all before it are confirmed.
 	Stage_STAGE_DISPUTED Stage = 3
-	// Its epoch is decided, and its page is still to be paid.
+	// Its epoch is decided, and it is still to be paid. That includes one that is owed as a debt.
 	Stage_STAGE_CONFIRMED Stage = 4
 	Stage_STAGE_PAID      Stage = 5
 	// The recipient did not get the amount, and never will. The escrow paid nothing for it, unless it was "mispaid".
@@ -630,7 +630,7 @@ type StatusResponse struct {
 	Escrow         uint64 `protobuf:"varint,11,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	Fees           uint64 `protobuf:"varint,12,opt,name=fees,proto3" json:"fees,omitempty"`
 	Burnt          uint64 `protobuf:"varint,13,opt,name=burnt,proto3" json:"burnt,omitempty"`
-	// The confirmed epochs that have pages still to be paid, oldest first.
+	// The confirmed epochs that have pages still to be paid, or debts, oldest first. At most 100 are listed for their debts.
 	UnpaidEpochs []uint64 `protobuf:"varint,14,rep,packed,name=unpaid_epochs,json=unpaidEpochs,proto3" json:"unpaid_epochs,omitempty"`
 	Program      *Program `protobuf:"bytes,15,opt,name=program,proto3" json:"program,omitempty"`
 	// The newest epoch whose end state a majority of the replicas has stored, or
@@ -645,12 +645,14 @@ type StatusResponse struct {
 	Cursor string `protobuf:"bytes,40,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// That of the newest block, as in a receipt. It is 0 until a restore, and rises with each that the replicas were told of.
 	Era uint64 `protobuf:"varint,41,opt,name=era,proto3" json:"era,omitempty"`
-	// Set while the escrow is too short to pay a confirmed epoch. Do not deposit then. The
+	// Set while the escrow is known to be short. Do not deposit then. The
 	// ledger cannot tell that a lie has won, so ask the watchers for their alarms too.
 	Alarm string `protobuf:"bytes,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The guest in force is one of Kestrel's own, which can neither make nor lose money. Under any other,
 	// deposit only while a watcher vouches.
 	TrustedGuest bool `protobuf:"varint,52,opt,name=trusted_guest,json=trustedGuest,proto3" json:"trusted_guest,omitempty"`
+	// What the escrow owes and cannot yet pay. See Debts.
+	Debts uint64 `protobuf:"varint,53,opt,name=debts,proto3" json:"debts,omitempty"`
 	// For a withdrawal that the next block saves, and that is not sold.
 	Forecast *Forecast `protobuf:"bytes,51,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	// The chain was founded as a trial, and is only for play money.
@@ -846,6 +848,13 @@ func (x *StatusResponse) GetTrustedGuest() bool {
 		return x.TrustedGuest
 	}
 	return false
+}
+
+func (x *StatusResponse) GetDebts() uint64 {
+	if x != nil {
+		return x.Debts
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetForecast() *Forecast {
@@ -2569,6 +2578,189 @@ func (x *SeatsResponse) GetSeats() []*Seat {
 	return nil
 }
 
+type DebtsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DebtsRequest) Reset() {
+	*x = DebtsRequest{}
+	mi := &file_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebtsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebtsRequest) ProtoMessage() {}
+
+func (x *DebtsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebtsRequest.ProtoReflect.Descriptor instead.
+func (*DebtsRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+// A debt is a withdrawal or a refund that was proved when the escrow could not pay it. Sums stop at 2^64 - 1.
+type DebtsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Count  uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sum    uint64                 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The least top-up after which they are all paid.
+	Lacking uint64 `protobuf:"varint,4,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	// The 256 who are owed most, in that order, and whether there are others.
+	Creditors     []*Creditor `protobuf:"bytes,5,rep,name=creditors,proto3" json:"creditors,omitempty"`
+	More          bool        `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DebtsResponse) Reset() {
+	*x = DebtsResponse{}
+	mi := &file_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebtsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebtsResponse) ProtoMessage() {}
+
+func (x *DebtsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebtsResponse.ProtoReflect.Descriptor instead.
+func (*DebtsResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DebtsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *DebtsResponse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *DebtsResponse) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *DebtsResponse) GetLacking() uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return 0
+}
+
+func (x *DebtsResponse) GetCreditors() []*Creditor {
+	if x != nil {
+		return x.Creditors
+	}
+	return nil
+}
+
+func (x *DebtsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type Creditor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sum           uint64                 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Creditor) Reset() {
+	*x = Creditor{}
+	mi := &file_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Creditor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Creditor) ProtoMessage() {}
+
+func (x *Creditor) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Creditor.ProtoReflect.Descriptor instead.
+func (*Creditor) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Creditor) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Creditor) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Creditor) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 type EpochRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 means the epoch whose inbox is open.
@@ -2579,7 +2771,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2783,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2796,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -2624,7 +2816,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2828,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2841,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -2683,7 +2875,7 @@ type Epoch struct {
 	End         string   `protobuf:"bytes,10,opt,name=end,proto3" json:"end,omitempty"`
 	Claimant    string   `protobuf:"bytes,11,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	UnpaidPages []uint32 `protobuf:"varint,12,rep,packed,name=unpaid_pages,json=unpaidPages,proto3" json:"unpaid_pages,omitempty"`
-	// The height at which its last page was paid.
+	// The height at which its last page was taken. It is 0 for as long as any of its withdrawals or refunds is owed as a debt.
 	Paid uint64 `protobuf:"varint,13,opt,name=paid,proto3" json:"paid,omitempty"`
 	// Once it is confirmed: how many claims were made, the winner included.
 	Claims uint32 `protobuf:"varint,14,opt,name=claims,proto3" json:"claims,omitempty"`
@@ -2701,7 +2893,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2905,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2918,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -2875,7 +3067,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3079,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3092,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GameRequest) GetEnd() string {
@@ -2930,7 +3122,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3134,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3147,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -2995,7 +3187,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3199,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3212,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -3080,7 +3272,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3284,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3297,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Tally) GetClaimed() bool {
@@ -3151,7 +3343,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3355,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3368,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Claim) GetSpan() string {
@@ -3230,7 +3422,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3434,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3447,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -3298,7 +3490,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3502,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3515,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -3352,7 +3544,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3556,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3569,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LookupRequest) GetSender() string {
@@ -3417,7 +3609,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3621,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3634,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -3518,7 +3710,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3722,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3735,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Move) GetId() string {
@@ -3707,7 +3899,7 @@ type Refund struct {
 
 func (x *Refund) Reset() {
 	*x = Refund{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3911,7 @@ func (x *Refund) String() string {
 func (*Refund) ProtoMessage() {}
 
 func (x *Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3924,7 @@ func (x *Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refund.ProtoReflect.Descriptor instead.
 func (*Refund) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Refund) GetAt() *Moment {
@@ -3768,7 +3960,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3972,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3985,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MessageID) GetChain() string {
@@ -3828,7 +4020,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +4032,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +4045,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -3880,7 +4072,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +4084,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4097,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -3935,7 +4127,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4139,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4152,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -3999,7 +4191,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4203,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4216,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -4075,6 +4267,7 @@ type Withdrawal struct {
 	Stage  Stage  `protobuf:"varint,8,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
 	// If it was rejected: "overdraft", "overflow", "invalid" or "unanswered". Or else "mispaid": the
 	// confirmed state paid less, or paid someone else, as payout says. That takes a lie or a faulty program.
+	// Or "written_off": it was owed as a debt, and the council has cancelled that.
 	Rejection string `protobuf:"bytes,9,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// A sentence for its owner about the stage.
 	Why string `protobuf:"bytes,10,opt,name=why,proto3" json:"why,omitempty"`
@@ -4100,14 +4293,16 @@ type Withdrawal struct {
 	// What the escrow really paid at its place, if any money moved.
 	Payout *Payout `protobuf:"bytes,51,opt,name=payout,proto3" json:"payout,omitempty"`
 	// Until it is settled, pass this to a watcher's Verdict to learn whether it is an overdraft.
-	Message       *MessageID `protobuf:"bytes,52,opt,name=message,proto3" json:"message,omitempty"`
+	Message *MessageID `protobuf:"bytes,52,opt,name=message,proto3" json:"message,omitempty"`
+	// Set while it is a debt: what the escrow owes at its place, and has not paid. Its stage is then "confirmed", and it is delayed.
+	Owed          *Payout `protobuf:"bytes,53,opt,name=owed,proto3" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4314,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4327,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -4282,7 +4477,14 @@ func (x *Withdrawal) GetMessage() *MessageID {
 	return nil
 }
 
-// Payout is money that the escrow paid to an account on the ledger.
+func (x *Withdrawal) GetOwed() *Payout {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+// Payout is money from the escrow to an account on the ledger.
 type Payout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -4293,7 +4495,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4507,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4520,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Payout) GetTo() string {
@@ -4350,7 +4552,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4362,7 +4564,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4375,7 +4577,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -4412,7 +4614,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4626,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4639,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HistoryRequest) GetCursor() string {
@@ -4467,7 +4669,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4479,7 +4681,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4694,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HistoryResponse) GetHeight() uint64 {
@@ -4532,7 +4734,7 @@ type Undone struct {
 
 func (x *Undone) Reset() {
 	*x = Undone{}
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4746,7 @@ func (x *Undone) String() string {
 func (*Undone) ProtoMessage() {}
 
 func (x *Undone) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4759,7 @@ func (x *Undone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone.ProtoReflect.Descriptor instead.
 func (*Undone) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Undone) GetBackTo() string {
@@ -4597,7 +4799,7 @@ type Unplaced struct {
 
 func (x *Unplaced) Reset() {
 	*x = Unplaced{}
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4811,7 @@ func (x *Unplaced) String() string {
 func (*Unplaced) ProtoMessage() {}
 
 func (x *Unplaced) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4824,7 @@ func (x *Unplaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unplaced.ProtoReflect.Descriptor instead.
 func (*Unplaced) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Unplaced) GetBackTo() string {
@@ -4655,7 +4857,7 @@ type OlderElsewhere struct {
 
 func (x *OlderElsewhere) Reset() {
 	*x = OlderElsewhere{}
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4869,7 @@ func (x *OlderElsewhere) String() string {
 func (*OlderElsewhere) ProtoMessage() {}
 
 func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4882,7 @@ func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OlderElsewhere.ProtoReflect.Descriptor instead.
 func (*OlderElsewhere) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type FeedRequest struct {
@@ -4701,7 +4903,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +4915,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4726,7 +4928,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -4786,7 +4988,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +5000,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +5013,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -4895,7 +5097,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +5109,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4920,7 +5122,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Stretch) GetFirst() uint64 {
@@ -4967,7 +5169,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4979,7 +5181,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4992,7 +5194,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Event) GetCursor() string {
@@ -5086,7 +5288,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5300,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5313,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{58}
+	return file_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -5172,7 +5374,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5386,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5399,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{59}
+	return file_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -5278,7 +5480,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5290,7 +5492,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5303,7 +5505,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{60}
+	return file_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -5338,7 +5540,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5552,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5363,7 +5565,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{61}
+	return file_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -5411,7 +5613,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5423,7 +5625,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5436,7 +5638,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{62}
+	return file_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -5467,7 +5669,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5479,7 +5681,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5492,7 +5694,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{63}
+	return file_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -5541,7 +5743,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5755,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +5768,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{64}
+	return file_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -5591,7 +5793,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5603,7 +5805,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5616,7 +5818,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{65}
+	return file_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -5643,7 +5845,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5655,7 +5857,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5668,7 +5870,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{66}
+	return file_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -5724,7 +5926,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[67]
+	mi := &file_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5736,7 +5938,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[67]
+	mi := &file_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5749,7 +5951,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{67}
+	return file_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -5796,7 +5998,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\x89\a\n" +
+	"\rStatusRequest\"\x9f\a\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -5821,7 +6023,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18( \x01(\tR\x06cursor\x12\x10\n" +
 	"\x03era\x18) \x01(\x04R\x03era\x12\x14\n" +
 	"\x05alarm\x182 \x01(\tR\x05alarm\x12#\n" +
-	"\rtrusted_guest\x184 \x01(\bR\ftrustedGuest\x120\n" +
+	"\rtrusted_guest\x184 \x01(\bR\ftrustedGuest\x12\x14\n" +
+	"\x05debts\x185 \x01(\x04R\x05debts\x120\n" +
 	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trial\x126\n" +
 	"\n" +
@@ -5989,7 +6192,19 @@ const file_ledger_proto_rawDesc = "" +
 	"\fSeatsRequest\"O\n" +
 	"\rSeatsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
-	"\x05seats\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\x05seats\"&\n" +
+	"\x05seats\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\x05seats\"\x0e\n" +
+	"\fDebtsRequest\"\xb1\x01\n" +
+	"\rDebtsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x04R\x03sum\x12\x18\n" +
+	"\alacking\x18\x04 \x01(\x04R\alacking\x122\n" +
+	"\tcreditors\x18\x05 \x03(\v2\x14.kestrel.v1.CreditorR\tcreditors\x12\x12\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\"D\n" +
+	"\bCreditor\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x04R\x03sum\"&\n" +
 	"\fEpochRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"P\n" +
 	"\rEpochResponse\x12\x16\n" +
@@ -6119,7 +6334,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12'\n" +
-	"\x0folder_elsewhere\x18\x05 \x01(\bR\x0eolderElsewhere\"\xc0\x05\n" +
+	"\x0folder_elsewhere\x18\x05 \x01(\bR\x0eolderElsewhere\"\xe8\x05\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -6143,7 +6358,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04sale\x18\x14 \x01(\v2\x10.kestrel.v1.SaleR\x04sale\x12\x18\n" +
 	"\adelayed\x182 \x01(\bR\adelayed\x12*\n" +
 	"\x06payout\x183 \x01(\v2\x12.kestrel.v1.PayoutR\x06payout\x12/\n" +
-	"\amessage\x184 \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\"0\n" +
+	"\amessage\x184 \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\x12&\n" +
+	"\x04owed\x185 \x01(\v2\x12.kestrel.v1.PayoutR\x04owed\"0\n" +
 	"\x06Payout\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"L\n" +
@@ -6274,7 +6490,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11EVENT_KIND_RETURN\x10\b\x12\x15\n" +
 	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
 	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
-	"2\xc3\t\n" +
+	"2\x81\n" +
+	"\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
 	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12A\n" +
@@ -6284,6 +6501,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aAccount\x12\x1a.kestrel.v1.AccountRequest\x1a\x1b.kestrel.v1.AccountResponse\x12N\n" +
 	"\vApplication\x12\x1e.kestrel.v1.ApplicationRequest\x1a\x1f.kestrel.v1.ApplicationResponse\x12<\n" +
 	"\x05Seats\x12\x18.kestrel.v1.SeatsRequest\x1a\x19.kestrel.v1.SeatsResponse\x12<\n" +
+	"\x05Debts\x12\x18.kestrel.v1.DebtsRequest\x1a\x19.kestrel.v1.DebtsResponse\x12<\n" +
 	"\x05Epoch\x12\x18.kestrel.v1.EpochRequest\x1a\x19.kestrel.v1.EpochResponse\x129\n" +
 	"\x04Game\x12\x17.kestrel.v1.GameRequest\x1a\x18.kestrel.v1.GameResponse\x129\n" +
 	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12?\n" +
@@ -6309,7 +6527,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -6340,55 +6558,58 @@ var file_ledger_proto_goTypes = []any{
 	(*Application)(nil),           // 26: kestrel.v1.Application
 	(*SeatsRequest)(nil),          // 27: kestrel.v1.SeatsRequest
 	(*SeatsResponse)(nil),         // 28: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 29: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 30: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 31: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 32: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 33: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 34: kestrel.v1.Game
-	(*Tally)(nil),                 // 35: kestrel.v1.Tally
-	(*Claim)(nil),                 // 36: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 37: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 38: kestrel.v1.MoveResponse
-	(*LookupRequest)(nil),         // 39: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),        // 40: kestrel.v1.LookupResponse
-	(*Move)(nil),                  // 41: kestrel.v1.Move
-	(*Refund)(nil),                // 42: kestrel.v1.Refund
-	(*MessageID)(nil),             // 43: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 44: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 45: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 46: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 47: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 48: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 49: kestrel.v1.Payout
-	(*Sale)(nil),                  // 50: kestrel.v1.Sale
-	(*HistoryRequest)(nil),        // 51: kestrel.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 52: kestrel.v1.HistoryResponse
-	(*Undone)(nil),                // 53: kestrel.v1.Undone
-	(*Unplaced)(nil),              // 54: kestrel.v1.Unplaced
-	(*OlderElsewhere)(nil),        // 55: kestrel.v1.OlderElsewhere
-	(*FeedRequest)(nil),           // 56: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 57: kestrel.v1.FeedResponse
-	(*Stretch)(nil),               // 58: kestrel.v1.Stretch
-	(*Event)(nil),                 // 59: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 60: kestrel.v1.VerdictResponse
-	(*AttestRequest)(nil),         // 61: kestrel.v1.AttestRequest
-	(*AttestResponse)(nil),        // 62: kestrel.v1.AttestResponse
-	(*SignedReceipt)(nil),         // 63: kestrel.v1.SignedReceipt
-	(*ReplicaSignature)(nil),      // 64: kestrel.v1.ReplicaSignature
-	(*Certificate)(nil),           // 65: kestrel.v1.Certificate
-	(*BalanceProof)(nil),          // 66: kestrel.v1.BalanceProof
-	(*RatesRequest)(nil),          // 67: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 68: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 69: kestrel.v1.Moment
-	nil,                           // 70: kestrel.v1.LookupResponse.ReplacedEntry
-	nil,                           // 71: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
+	(*DebtsRequest)(nil),          // 29: kestrel.v1.DebtsRequest
+	(*DebtsResponse)(nil),         // 30: kestrel.v1.DebtsResponse
+	(*Creditor)(nil),              // 31: kestrel.v1.Creditor
+	(*EpochRequest)(nil),          // 32: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 33: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 34: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 35: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 36: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 37: kestrel.v1.Game
+	(*Tally)(nil),                 // 38: kestrel.v1.Tally
+	(*Claim)(nil),                 // 39: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 40: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 41: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),         // 42: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),        // 43: kestrel.v1.LookupResponse
+	(*Move)(nil),                  // 44: kestrel.v1.Move
+	(*Refund)(nil),                // 45: kestrel.v1.Refund
+	(*MessageID)(nil),             // 46: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 47: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 48: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 49: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 50: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 51: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 52: kestrel.v1.Payout
+	(*Sale)(nil),                  // 53: kestrel.v1.Sale
+	(*HistoryRequest)(nil),        // 54: kestrel.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 55: kestrel.v1.HistoryResponse
+	(*Undone)(nil),                // 56: kestrel.v1.Undone
+	(*Unplaced)(nil),              // 57: kestrel.v1.Unplaced
+	(*OlderElsewhere)(nil),        // 58: kestrel.v1.OlderElsewhere
+	(*FeedRequest)(nil),           // 59: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 60: kestrel.v1.FeedResponse
+	(*Stretch)(nil),               // 61: kestrel.v1.Stretch
+	(*Event)(nil),                 // 62: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 63: kestrel.v1.VerdictResponse
+	(*AttestRequest)(nil),         // 64: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 65: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 66: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 67: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 68: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 69: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 70: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 71: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 72: kestrel.v1.Moment
+	nil,                           // 73: kestrel.v1.LookupResponse.ReplacedEntry
+	nil,                           // 74: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 75: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	72, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	75, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	14, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	13, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	12, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
@@ -6401,89 +6622,93 @@ var file_ledger_proto_depIdxs = []int32{
 	23, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
 	26, // 13: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
 	23, // 14: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	31, // 15: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	12, // 16: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	14, // 17: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
-	13, // 18: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
-	34, // 19: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	34, // 20: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
-	36, // 21: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	35, // 22: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	41, // 23: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	41, // 24: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	70, // 25: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
-	69, // 26: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	43, // 27: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	48, // 28: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	42, // 29: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	69, // 30: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	48, // 31: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	48, // 32: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 33: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	69, // 34: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	69, // 35: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	69, // 36: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	69, // 37: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	69, // 38: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	69, // 39: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	50, // 40: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	49, // 41: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	43, // 42: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	53, // 43: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
-	59, // 44: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	58, // 45: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
-	1,  // 46: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	69, // 47: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	41, // 48: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	60, // 49: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	63, // 50: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	71, // 51: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	64, // 52: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	65, // 53: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	66, // 54: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	65, // 55: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	72, // 56: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 57: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 58: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 59: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 60: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	15, // 61: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	20, // 62: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	24, // 63: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
-	27, // 64: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	29, // 65: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	32, // 66: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	37, // 67: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	39, // 68: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	44, // 69: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	46, // 70: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	56, // 71: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	51, // 72: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	61, // 73: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	67, // 74: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 75: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 76: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 77: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 78: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	16, // 79: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	21, // 80: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	25, // 81: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
-	28, // 82: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	30, // 83: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	33, // 84: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	38, // 85: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	40, // 86: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	45, // 87: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	47, // 88: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	57, // 89: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	52, // 90: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	62, // 91: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	68, // 92: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	75, // [75:93] is the sub-list for method output_type
-	57, // [57:75] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	31, // 15: kestrel.v1.DebtsResponse.creditors:type_name -> kestrel.v1.Creditor
+	34, // 16: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	12, // 17: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	14, // 18: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
+	13, // 19: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
+	37, // 20: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	37, // 21: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
+	39, // 22: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	38, // 23: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	44, // 24: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	44, // 25: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	73, // 26: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
+	72, // 27: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	46, // 28: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	51, // 29: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	45, // 30: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	72, // 31: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	51, // 32: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	51, // 33: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 34: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	72, // 35: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	72, // 36: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	72, // 37: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	72, // 38: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	72, // 39: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	72, // 40: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	53, // 41: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	52, // 42: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	46, // 43: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	52, // 44: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
+	56, // 45: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
+	62, // 46: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	61, // 47: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
+	1,  // 48: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	72, // 49: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	44, // 50: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	63, // 51: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	66, // 52: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	74, // 53: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	67, // 54: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	68, // 55: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	69, // 56: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	68, // 57: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	75, // 58: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 59: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 60: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 61: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 62: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	15, // 63: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	20, // 64: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	24, // 65: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
+	27, // 66: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	29, // 67: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
+	32, // 68: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	35, // 69: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	40, // 70: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	42, // 71: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	47, // 72: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	49, // 73: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	59, // 74: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	54, // 75: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	64, // 76: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	70, // 77: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 78: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 79: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 80: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 81: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	16, // 82: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	21, // 83: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	25, // 84: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	28, // 85: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	30, // 86: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
+	33, // 87: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	36, // 88: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	41, // 89: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	43, // 90: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	48, // 91: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	50, // 92: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	60, // 93: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	55, // 94: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	65, // 95: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	71, // 96: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	78, // [78:97] is the sub-list for method output_type
+	59, // [59:78] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -6499,7 +6724,7 @@ func file_ledger_proto_init() {
 		(*ApplicationRequest_Id)(nil),
 		(*ApplicationRequest_Number)(nil),
 	}
-	file_ledger_proto_msgTypes[59].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[62].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -6510,7 +6735,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   70,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

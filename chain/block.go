@@ -33,7 +33,7 @@ type Header struct {
 	Tick bool `json:"tick"`
 }
 
-// Outcome is what a block did, besides applying its entries. After the entries
+// Outcome is what a block did, besides applying its entries. After the entries debts may be paid, then
 // the game's clock ticks, then a claim may be confirmed, then unbonded money is returned,
 // then a state may be recorded, and then an epoch may close.
 type Outcome struct {
@@ -68,6 +68,8 @@ type Outcome struct {
 
 	Amended  Amended   // after the block, so after a close its terms in force are those of the next epoch
 	Stipends []Stipend // in the order of the defenders
+
+	Debts DebtChanges
 }
 
 // Charge is what a user's move cost. That depends on the ledger as the move found it,
@@ -93,7 +95,7 @@ type Payout struct {
 
 const payoutSize = 8 + 4 + abi.RecordSize + 4
 
-// Paid reports whether money moved. Otherwise the status says why not.
+// Paid reports whether money moved. Otherwise the status says why not, and unless it is Owed none ever will.
 func (p Payout) Paid() bool { return p.Status == abi.Accepted }
 
 // Return is money that has left a seat, has waited, and is now in its owner's ledger balance.
@@ -204,7 +206,8 @@ func bodySize(entries []Entry) int {
 
 func (o *Outcome) size() int {
 	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + chargeSize*len(o.Charges) +
-		payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns) + refundSize*len(o.Refunds)
+		payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns) + refundSize*len(o.Refunds) +
+		DebtSize*(len(o.Debts.Paid)+len(o.Debts.WrittenOff))
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -256,6 +259,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.Section(amendedSection, o.Amended.Write)
 	w.Section(stipendsSection, o.writeStipends)
 	w.Section(conclusionsSection, o.writeConclusions)
+	w.Section(debtsSection, o.Debts.write)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -278,8 +282,8 @@ func readOutcome(r *wire.Reader) Outcome {
 	o.Standing = ReadStanding(r)
 	r.Sections(wire.Sections{
 		refundsSection: o.readRefunds, progressSection: o.Progress.read, pipelineSection: o.readPipeline,
-		conclusionsSection: o.readConclusions,
-		amendedSection:     o.Amended.Read, stipendsSection: o.readStipends,
+		conclusionsSection: o.readConclusions, debtsSection: o.Debts.read,
+		amendedSection: o.Amended.Read, stipendsSection: o.readStipends,
 	})
 	return o
 }

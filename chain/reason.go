@@ -109,8 +109,8 @@ var reasons = []reasonText{
 
 	FeeRaised: {"fee_raised", "the fee has risen since the move was signed; to pay the new fee, sign it again"},
 
-	EscrowShort: {"escrow_short", "the escrow has run short, so no deposit, transfer, withdrawal or call is taken until the operator has covered that or a repair of the guest is in force; send it again then"},
-	RepairDue:   {"repair_due", "a new guest comes with the next close, and until then the old one could pay this top-up to a thief; send it again once the open epoch is due, and if that is empty, send one withdrawal first"},
+	EscrowShort: {"escrow_short", "the escrow has run short, so this move is not taken until the operator has repaired the guest or covered the shortfall; send it again then"},
+	RepairDue:   {"repair_due", "a repair is under way, and until it is in force this top-up could go to a thief; send it again once kestrel status shows no amendment and the earlier epochs are paid, or below rules 5 once the open epoch is due; if that epoch is empty, send one withdrawal first"},
 
 	NoKernel:           {"no_kernel", "this chain's guest is not the kernel, so it has no applications to deploy or to name"},
 	UnknownApplication: {"unknown_application", "no application with that id is deployed on this chain"},

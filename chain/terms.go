@@ -40,6 +40,8 @@ type Terms struct {
 	KeepScratch bool `json:"keep_scratch,omitzero"`
 	// NoData says that the guest which came with these terms was not approved for data in its calls. Replicas then give it none.
 	NoData bool `json:"no_data,omitzero"`
+	// WriteOff names payees. The withdrawals of earlier epochs that are owed to them as debts are never paid.
+	WriteOff []Key `json:"write_off,omitempty"`
 
 	// Council may amend these terms, if Quorum of its keys sign.
 	Council []Key `json:"council"`
@@ -67,14 +69,6 @@ func (t *Terms) UpgradedByHold() *Terms {
 	next := t.Upgraded()
 	next.NoData = t.NoData || !t.Constants.Has(CallData)
 	return next
-}
-
-// OnlyReplacesGuestOf reports whether t installs a guest, and changes nothing else of old but the edition.
-func (t *Terms) OnlyReplacesGuestOf(old *Terms) bool {
-	c := t.Constants
-	c.Rules = old.Constants.Rules
-	return len(t.Image) > 0 && c == old.Constants && t.Quorum == old.Quorum && t.Stipend == old.Stipend &&
-		slices.Equal(t.Council, old.Council) && slices.Equal(t.Defenders, old.Defenders)
 }
 
 // Overlaps reports whether epochs of t may be pending beside those of old. They may only if both are executed and played alike.
@@ -175,7 +169,7 @@ func (t *Terms) checkAgainst(old *Terms) error {
 	case t.Stipend > 0 && !t.Constants.Continuous():
 		return errors.New("only a continuous chain can pay a stipend, since no other notes who is absent")
 	}
-	return cmp.Or(t.checkGuest(old), t.CheckContract())
+	return cmp.Or(t.checkGuest(old), t.checkWriteOff(), t.CheckContract())
 }
 
 // MayFollow says why an amendment cannot put c in the place of old, if it cannot.

@@ -156,6 +156,11 @@ func (c *Client) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedR
 	return page, c.noteUndone(err)
 }
 
+// Debts says what the escrow owes and cannot yet pay, and to whom.
+func (c *Client) Debts(ctx context.Context) (*api.DebtsResponse, error) {
+	return query(ctx, c, api.LedgerClient.Debts, &api.DebtsRequest{})
+}
+
 // Rates says what to bid for a place in the next block.
 func (c *Client) Rates(ctx context.Context) (*api.RatesResponse, error) {
 	return query(ctx, c, api.LedgerClient.Rates, &api.RatesRequest{})

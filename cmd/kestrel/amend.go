@@ -116,6 +116,8 @@ type amendProposeCmd struct {
 	timedGuestFlag
 	callDataFlag
 
+	WriteOff []chain.Key `env:"-" placeholder:"ADDRESS" help:"Payees whose debts are never to be paid, such as a thief. See kestrel debts."`
+
 	Council []chain.Key `env:"-" placeholder:"ADDRESS" help:"The keys of a new council."`
 	Quorum  *int        `env:"-" placeholder:"N" help:"How many of the council must sign."`
 
@@ -189,6 +191,7 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 	if c.Council != nil && c.Quorum == nil {
 		return errors.New("--council needs --quorum")
 	}
+	t.WriteOff = c.WriteOff
 	if c.Council != nil {
 		t.Council = c.Council
 	}

@@ -41,6 +41,7 @@ type commands struct {
 	Found       foundCmd       `cmd:"" group:"operators" help:"Let the replicas make the chain's first block, as its authority."`
 	Recover     recoverCmd     `cmd:"" group:"operators" help:"Let the ledger go on after most of its disks were lost, as its authority."`
 	Amend       amendCmd       `cmd:"" group:"operators" help:"Change the constants, the guest or the council of a running chain, after a notice."`
+	Debts       debtsCmd       `cmd:"" group:"operators" help:"Show what the escrow owes and cannot yet pay, and to whom."`
 	SafeToStop  safeToStopCmd  `cmd:"" group:"operators" help:"Say whether the ledger can do without a replica and its disk."`
 	Backup      backupCmd      `cmd:"" group:"operators" help:"Bring a backup of a replica up to date, and check it."`
 	Certify     certifyCmd     `cmd:"" group:"operators" help:"Give a replica's place to a key, as the chain's authority."`

@@ -11,7 +11,7 @@ type book struct {
 	// The sales since then are counted too, so that a quote need not wait for the next answer.
 	fundsAt uint64
 
-	owed map[withdrawal]chain.Sale // what it has bought in the blocks followed, until the pages are paid
+	owed map[withdrawal]chain.Sale // what it has bought in the blocks followed, until the escrow has settled it
 	totals
 }
 
@@ -48,16 +48,28 @@ func (b *book) follow(height uint64, out *chain.Outcome) {
 		b.balance, b.exposure = less(b.balance, paid), b.exposure+paid
 	}
 	for _, p := range out.Payouts {
-		id := withdrawal{p.Epoch, p.Number}
-		s, ours := b.owed[id]
-		delete(b.owed, id)
-		switch {
-		case !ours:
-		case p.Paid() && p.Payee == b.me && p.Amount == s.Amount:
-			b.earned += s.Amount - s.Price
-		default:
-			b.lost += s.Price
+		if p.Status != chain.Owed {
+			b.settle(withdrawal{p.Epoch, p.Number}, p.Paid() && p.Payee == b.me, p.Amount)
 		}
+	}
+	for _, d := range out.Debts.Paid {
+		b.settle(withdrawal{d.Epoch, d.Number}, d.Payee == b.me, d.Amount)
+	}
+	for _, d := range out.Debts.WrittenOff {
+		b.settle(withdrawal{d.Epoch, d.Number}, false, 0)
+	}
+}
+
+// settle counts the end of a withdrawal, if the provider has bought it.
+func (b *book) settle(id withdrawal, repaid bool, amount uint64) {
+	s, ours := b.owed[id]
+	delete(b.owed, id)
+	switch {
+	case !ours:
+	case repaid && amount == s.Amount:
+		b.earned += s.Amount - s.Price
+	default:
+		b.lost += s.Price
 	}
 }
 

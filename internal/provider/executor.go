@@ -249,12 +249,12 @@ func (e *executor) confirm(end chain.StateRoot) {
 	}
 }
 
-// paidOut sums up what a block has taken from the escrow, by epoch.
+// paidOut sums up by epoch what a block has paid, or has turned into debts.
 func paidOut(out *chain.Outcome) map[uint64]uint64 {
 	sums := map[uint64]uint64{}
 	for _, p := range out.Payouts {
-		if p.Paid() {
-			sums[p.Epoch] += p.Amount
+		if p.Paid() || p.Status == chain.Owed {
+			sums[p.Epoch] = add(sums[p.Epoch], p.Amount)
 		}
 	}
 	for _, r := range out.Refunds {
@@ -269,7 +269,9 @@ func (e *executor) pay(number, amount uint64) {
 	if i := slices.IndexFunc(e.unpaid, func(u epoch) bool { return u.number == number }); i >= 0 {
 		paying = &e.unpaid[i]
 	}
-	paying.unpaid = less(paying.unpaid, amount)
+	if paying.number == number { // A refund that was a debt can be of a much older epoch.
+		paying.unpaid = less(paying.unpaid, amount)
+	}
 }
 
 // dropPaid lets go of the epochs up to one. What those still owe was for accounts that the ledger does not have.
@@ -288,7 +290,7 @@ func (e *executor) reach(b *chain.Block) {
 	if e.alarm != nil {
 		return
 	}
-	e.owed = e.held()
+	e.owed = add(e.held(), b.Outcome.Debts.Sum)
 	for _, owing := range e.epochs() {
 		e.owed = add(e.owed, owing.unpaid)
 	}

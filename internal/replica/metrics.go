@@ -109,7 +109,9 @@ func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
 	s.Gauge("recorded_epoch", "The newest epoch whose end state a majority of the replicas has stored.", float64(l.RecordedEpoch()))
 	s.Flag("record_due", "1 while a state could be recorded, if a majority of the replicas held it.", l.RecordDue())
 	s.Gauge("escrow_cents", "The money that backs Kestrel's balances.", float64(l.Totals().Escrow))
-	s.Gauge("escrow_shortfall_cents", "What the escrow lacks to pay a confirmed epoch.", float64(l.Shortfall()))
+	s.Gauge("escrow_shortfall_cents", "What the escrow lacks to pay its debts, or a confirmed epoch.", float64(l.Lacking()))
+	s.Gauge("debts", "The withdrawals and refunds that the escrow owes, and could not pay.", float64(len(l.Debts())))
+	s.Gauge("debts_cents", "Their sum.", float64(l.DebtSum()))
 	s.Gauge("seats", "The seats that are taken.", float64(len(l.Seats())))
 	claims := 0
 	if g := l.Game(); g != nil {

@@ -151,12 +151,16 @@ func (a *Chain) AllowPruningBefore(height uint64) { a.pruneLimit.Store(height) }
 // Prune tells the archive what it need no longer keep.
 func (a *Chain) Prune() {
 	var first, least uint64
-	var forgets bool
+	var forgets, mayOwe bool
 	a.Look(func(l *ledger.Ledger) {
+		mayOwe = l.KeepsDebts()
 		first, least, forgets = a.firstKept(l), min(a.KeepFrom, FirstKept(l, shortest)), l.Constants().RecordEpochs > 0
 	})
 	if forgets {
 		first = a.withUnpaid(first)
+	}
+	if mayOwe {
+		first = a.withOwed(first)
 	}
 	if a.HoldBack != nil {
 		first = a.HoldBack(first)
@@ -188,6 +192,21 @@ func (a *Chain) withUnpaid(height uint64) uint64 {
 		return 1
 	}
 	return min(e.OpenedAt, height)
+}
+
+// withOwed goes back from a block to the opening of the oldest epoch that had a debt in it, since a debt's payout is described by its withdrawal.
+func (a *Chain) withOwed(height uint64) uint64 {
+	b, err := a.Archive.Block(height)
+	if err != nil {
+		return 1
+	} else if b.Outcome.Debts.Oldest == 0 {
+		return height
+	}
+	e, err := a.Epoch(b.Outcome.Debts.Oldest)
+	if err != nil {
+		return 1
+	}
+	return e.OpenedAt
 }
 
 // floorEpoch is the epoch that was open in the block below a floor.
@@ -225,12 +244,18 @@ func (a *Chain) firstKept(l Timeline) uint64 {
 
 // ListedFrom is the first block of which this replica can list all that touched an account.
 func (a *Chain) ListedFrom() (first uint64, _ error) {
-	floor, forgets := a.Archive.Floor(), false
-	a.Look(func(l *ledger.Ledger) { first, forgets = firstListed(l, floor), l.Constants().RecordEpochs > 0 })
-	if !forgets {
+	floor, forgets, mayOwe := a.Archive.Floor(), false, false
+	a.Look(func(l *ledger.Ledger) {
+		first, forgets, mayOwe = firstListed(l, floor), l.Constants().RecordEpochs > 0, l.KeepsDebts()
+	})
+	if !forgets && !mayOwe {
 		return first, nil
 	}
 	e, err := a.epochBelow(floor)
+	if err == nil && mayOwe && floor > 1 {
+		first, err = a.Archive.LastDebtPaid(e.Number, floor)
+		e.PaidAt = max(e.PaidAt, first)
+	}
 	if err != nil && a.Archive.Floor() > floor {
 		return a.ListedFrom()
 	}

@@ -128,7 +128,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 		judge(len(paid) == 1 && paid[0].Height == b.Height && paid[0].Kind == Sold && paid[0].Move.ID == id, err, "the sale", b.Height)
 		w, found, err := a.Move(id, 1)
 		if judge(found && w.Height == b.Height && w.Amount == b.Height && w.Sale == Sale{3, b.Height - 1, b.Height - 2}, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {
-			settled, err := a.Settlement(w)
+			settled, err := a.Settlement(w, highest)
 			judge(settled == Settlement{b.Height + busyEvery, abi.Accepted, 4, b.Height}, err, "the payout", b.Height)
 		}
 		whole, err := a.Block(b.Height)
@@ -303,7 +303,7 @@ func TestABlockThatNoPeerHasHoldsUpNoOther(t *testing.T) {
 	defer keep(t, a, h.peer(only(1008)))()
 	awaitLacking(t, a, 1)
 	h.question(t, a)
-	if _, err := a.Settlement(Move{Height: 1008 - busyEvery, Serial: Serial{Epoch: 1008/busyEvery - 1}}); !errors.Is(err, ErrIncomplete) {
+	if _, err := a.Settlement(Move{Height: 1008 - busyEvery, Serial: Serial{Epoch: 1008/busyEvery - 1}}, highest); !errors.Is(err, ErrIncomplete) {
 		t.Errorf("a withdrawal that the missing block paid gave %v", err)
 	}
 	if _, err := a.HeightOf(chain.MoveID{1}, 1008); !errors.Is(err, ErrIncomplete) {

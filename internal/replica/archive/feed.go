@@ -10,7 +10,7 @@ import (
 )
 
 // EventID orders all events. Within a block the payouts come first, then the
-// users' moves, each followed by its sale if it has one, then the returns, and then the refunds.
+// users' moves, each followed by its sale if it has one, then the returns, the refunds, and the payouts of debts.
 type EventID struct{ Height, Index uint64 }
 
 // EventKind says what happened.
@@ -105,6 +105,11 @@ func indexEvents(b *chain.Block, put func(key, value []byte)) (ofEntries []uint6
 	for _, r := range b.Outcome.Refunds {
 		describe(Refunded, r.Amount, r.Epoch, uint64(r.Message))
 		touch(keyFeed, r.Payee)
+		number++
+	}
+	for _, d := range b.Outcome.Debts.Paid {
+		describe(PaidOut, d.Amount, d.Epoch, uint64(d.Number))
+		touch(keyFeed, d.Payee)
 		number++
 	}
 	return ofEntries

@@ -26,6 +26,8 @@ const (
 	keyID        = 'm' // the start of an id, height, place
 	keyReference = 'n' // the start of a hash of sender and reference, height, place
 
+	keyDebtsPaid  = 'D' // the epoch of the oldest debt, the height of a block that has paid some
+	keyDebt       = 'd' // epoch, number: the height that paid or wrote off a withdrawal that was owed, and its status
 	keyDeposit    = 'o' // epoch, message: the height and place of a refundable deposit
 	keyPage       = 'p' // epoch, page: the height that paid it, and its records
 	keyRefund     = 'r' // epoch, message: the height that refunded it, and its record's status
@@ -66,6 +68,7 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	put(key(keyTime, b.Height), stamp)
 	indexMoves(chainID, b, indexEvents(b, put), put)
 	indexRefunds(b, put)
+	indexDebts(b, put)
 	indexPayouts(b, put)
 	indexEpochs(b, put)
 }

@@ -10,7 +10,7 @@ import (
 // The page of a false state can pay any amount to anyone, whatever the withdrawal asked for.
 type Settlement struct {
 	Height uint64
-	Status uint32 // abi.Accepted and so on
+	Status uint32 // abi.Accepted and so on, or chain.Owed or chain.WrittenOff
 	Payee  chain.Account
 	Amount uint64 // It moved only if the status is abi.Accepted.
 }
@@ -35,13 +35,20 @@ func indexPayouts(b *chain.Block, put func(key, value []byte)) {
 	}
 }
 
-// Settlement finds how a withdrawal ended.
-func (a *Archive) Settlement(w Move) (Settlement, error) {
+// Settlement finds what had become of a withdrawal by a height.
+func (a *Archive) Settlement(w Move, by uint64) (Settlement, error) {
 	at := 8 + settlementSize*int(w.Number%abi.PageRecords)
 	page, err := a.find(key(keyPage, w.Epoch, uint64(w.Page())), w.Height)
 	if err != nil || len(page) < at+settlementSize {
 		return Settlement{}, err
 	}
 	r := wire.NewReader(page[at:])
-	return Settlement{wire.NewReader(page).U64(), r.U32(), chain.Account(r.U32()), r.U64()}, nil
+	switch s := (Settlement{wire.NewReader(page).U64(), r.U32(), chain.Account(r.U32()), r.U64()}); {
+	case s.Height > by:
+		return Settlement{}, nil
+	case s.Status == chain.Owed:
+		return a.endOfDebt(w, s, by)
+	default:
+		return s, nil
+	}
 }

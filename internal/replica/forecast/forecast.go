@@ -41,6 +41,9 @@ type View struct {
 	unpaid    ledger.Epoch // the oldest that is closed and not paid, or zero
 	shortfall uint64       // what the escrow lacks to pay it
 
+	inDebt         bool
+	debts, lacking uint64 // their sum, and what the escrow lacks of that
+
 	withheld    uint64 // The leader has withheld so many ticks since it last made one.
 	whyWithheld error  // It is nil unless this replica knows of a cause.
 	disksFull   bool
@@ -57,6 +60,7 @@ type Observed struct {
 // Of reads a ledger. The view keeps no reference to it.
 func Of(l *ledger.Ledger, seen Observed) View {
 	f := View{constants: l.Constants(), Head: l.Head(), shortfall: l.Shortfall(), withheld: seen.Withheld, whyWithheld: seen.WhyWithheld, disksFull: seen.DisksFull}
+	f.inDebt, f.debts, f.lacking = l.InDebt(), l.DebtSum(), l.Lacking()
 	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.Open, _ = l.Epoch(l.OpenEpoch())
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, seen.Endorsers)
@@ -105,7 +109,7 @@ const (
 
 // Outlook is that of an unsettled withdrawal, which a block at some height saved on a page of an epoch.
 func (f View) Outlook(e ledger.Epoch, saved uint64, page uint32) Outlook {
-	if f.shortfall > 0 {
+	if f.shortfall > 0 || f.inDebt {
 		return f.awaitingFunds(e)
 	}
 	var o Outlook
@@ -217,11 +221,14 @@ func (f View) whyTicksStopped(e ledger.Epoch) string {
 
 // Alarm is empty unless the escrow is short, which is the only theft that the ledger can see by itself.
 func (f View) Alarm() string {
+	if f.inDebt {
+		return f.debtAlarm()
+	}
 	if f.shortfall == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the escrow has %s too little to pay what the confirmed state of epoch %d says is owed, "+
-		"so either Kestrel's program has made money, or a false claim was confirmed", phrase.Dollars(f.shortfall), f.unpaid.Number)
+	return fmt.Sprintf("the escrow has %s too little to pay what the confirmed state of epoch %d says is owed, %s",
+		phrase.Dollars(f.shortfall), f.unpaid.Number, blameForShortfall)
 }
 
 // awaitingFunds is the outlook of a withdrawal that the escrow's shortfall holds up.
@@ -341,6 +348,9 @@ const Mispaid = "mispaid"
 // Settled sets what a page paid at a withdrawal's place against what was due, and to whom.
 func Settled(status uint32, paid, due *api.Payout) Outlook {
 	const blame = " Either a false claim was confirmed, or Kestrel's program is at fault."
+	if status == chain.WrittenOff {
+		return writtenOff()
+	}
 	if status != abi.Accepted {
 		word, reason := api.Rejection(status)
 		fate := "The escrow paid nothing for it." // The ledger cannot see the balances in Kestrel.

@@ -58,12 +58,13 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 	case refused.withdrawals, refused.calls && guest.CallsMoveMoney(l.Terms().Guest):
 		// It takes a call to get money out of an application.
 		return chain.PauseNotice, true
-	case refused.largeCalls && guest.CallsMoveMoney(l.Terms().Guest) && (l.Shortfall() == 0 || !keepsHoldings(next)):
+	case refused.largeCalls && !l.InDebt() && guest.CallsMoveMoney(l.Terms().Guest) && (l.Shortfall() == 0 || !keepsHoldings(next)):
 		// A thief can use up that room for as long as the escrow is short, so the application's next version must not wait for it.
+		// With debts no repair does, since epochs go on closing, and each brings new room for which users can bid.
 		return chain.PauseNotice, true
 	default:
 		// If a repair waited for the escrow too, a thief could keep it short with the broken guest for ever.
-		return chain.PauseNotice, l.Shortfall() > 0 && !next.OnlyReplacesGuestOf(l.Terms())
+		return chain.PauseNotice, l.Shortfall() > 0 && !next.Repairs(l.Terms())
 	}
 }
 

@@ -33,7 +33,7 @@ type repairWait struct {
 }
 
 func repairWaitOf(l *ledger.Ledger) repairWait {
-	if !l.RepairAwaitsPayouts() {
+	if l.KeepsDebts() || !l.RepairAwaitsPayouts() {
 		return repairWait{}
 	}
 	unpaid, _ := l.Epoch(l.PaidEpoch() + 1)

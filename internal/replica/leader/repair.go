@@ -11,6 +11,7 @@ import (
 )
 
 // repairGate refuses the messages with which a thief could defeat the repair of a guest that has left the escrow short.
+// It serves only editions 0 to 4. A ledger that KeepsDebts is not stalled by a shortfall, and the gate refuses nothing there.
 type repairGate struct {
 	// shut is an epoch that would have closed and enacted a new guest, but for a shortfall, or 0. More
 	// messages would go to the broken guest, with which a thief could take whatever is paid in to cover it.
@@ -48,7 +49,7 @@ func guardPool[T any](p *pool.Pool[T], g *repairGate, surplus func(*ledger.Ledge
 func (g *repairGate) look(l *ledger.Ledger) {
 	open, _ := l.Epoch(l.OpenEpoch())
 	noticeIsOver := l.PendingTerms() != nil && l.Amended().NoticeLeft == 0
-	repairing := l.PendingTerms() != nil && l.PendingTerms().OnlyReplacesGuestOf(l.Terms())
+	repairing := l.PendingTerms() != nil && l.PendingTerms().Repairs(l.Terms())
 	short := l.Shortfall() > 0 || repairing && !g.looked
 	if short {
 		g.suspect = open.Number
@@ -67,6 +68,9 @@ func (g *repairGate) look(l *ledger.Ledger) {
 
 // check takes a top-up for a repair that is due only while the gate is sure to stay shut, so that no message to the broken guest can follow it.
 func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
+	if l.KeepsDebts() {
+		return chain.OK
+	}
 	if isTopUp(m) && g.due && (g.shut == 0 || g.presumed) && l.TakesTopUps() {
 		// An empty epoch with no room gets its message only after a top-up.
 		if room, _ := l.Room(); room > 0 || !g.needsMessage {
@@ -91,7 +95,7 @@ func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 // No more is made until a shortfall is covered. Without it a repair's notice would not run, and an empty epoch could not close.
 // The same goes for the room for a deposit, where nothing else can cover a shortfall.
 func (g *repairGate) keepsPlaceFrom(l *ledger.Ledger, m chain.Move) bool {
-	return m.Kind().Message() && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) &&
+	return !l.KeepsDebts() && m.Kind().Message() && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) &&
 		!pool.IsOnlyCover(l, m) && (l.WouldStopNotice(m) || leavesNoRoomToCover(l, m))
 }
 

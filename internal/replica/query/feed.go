@@ -172,7 +172,9 @@ func (q *Service) describeEvent(now forecast.View, stamp api.Stamp, account ledg
 	}
 	described.LedgerIn = described.Received
 	if w := described.Move.GetWithdrawal(); e.Kind == archive.Moved && w.GetStage().Final() {
-		described.Judge(account.Key, &api.VerdictResponse{Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Confirmed: true, Why: w.Why})
+		described.Judge(account.Key, &api.VerdictResponse{
+			Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Lost: w.Rejection == forecast.WrittenOff, Confirmed: true, Why: w.Why,
+		})
 	}
 	if refund := described.Move.GetRefund(); e.Kind == archive.Moved && refund != nil {
 		described.Verdict = refund.Verdict()

@@ -98,11 +98,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.Alarm, answer.Forecast = now.Alarm(), now.OfNewWithdrawal().Describe()
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
-		for n := l.PaidEpoch() + 1; n <= l.ConfirmedEpoch(); n++ {
-			if e, _ := l.Epoch(n); e.PagesLeft > 0 {
-				answer.UnpaidEpochs = append(answer.UnpaidEpochs, n)
-			}
-		}
+		answer.Debts, answer.UnpaidEpochs = l.DebtSum(), unpaidEpochs(l)
 	})
 	if err == nil {
 		answer.ReferenceBlocks, err = q.References.Remembered(ctx)
@@ -170,7 +166,7 @@ func (q *Service) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 		if e, pruned = l.Recall(cmp.Or(request.Number, l.OpenEpoch())); e.Number == 0 {
 			return
 		}
-		epoch := describeEpoch(l, e)
+		epoch := q.describeEpoch(l, e)
 		if e.ClosedAt > 0 && e.PaidAt == 0 {
 			now, page := q.forecast(l), uint32(0)
 			if len(epoch.UnpaidPages) > 0 {
@@ -184,11 +180,11 @@ func (q *Service) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 		return answer, err
 	}
 	e, err := q.Applied.Epoch(request.Number)
-	q.Applied.Look(func(l *ledger.Ledger) { answer.Epoch = describeEpoch(l, e) })
+	q.Applied.Look(func(l *ledger.Ledger) { answer.Epoch = q.describeEpoch(l, e) })
 	return answer, err
 }
 
-func describeEpoch(l *ledger.Ledger, e ledger.Epoch) *api.Epoch {
+func (q *Service) describeEpoch(l *ledger.Ledger, e ledger.Epoch) *api.Epoch {
 	epoch := &api.Epoch{
 		Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Paid: e.PaidAt, Recorded: e.RecordedAt,
 		Messages: e.Messages, Withdrawals: e.Withdrawals, Claims: e.Claims,
@@ -204,6 +200,9 @@ func describeEpoch(l *ledger.Ledger, e ledger.Epoch) *api.Epoch {
 	}
 	if e.ConfirmedAt > 0 && !e.Settled() {
 		epoch.Span, epoch.Claimant = e.Span.String(), e.Claimant.String()
+	}
+	if e.Number > 0 && l.NextEpochInDebt(e.Number) == e.Number {
+		epoch.Paid, epoch.Forecast = 0, q.forecast(l).OfDebts().Describe()
 	}
 	describeTermsOf(l, epoch)
 	return epoch

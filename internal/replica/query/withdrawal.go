@@ -91,19 +91,16 @@ func (q *Service) startOfList(now forecast.View, before string) (archive.EventID
 // describeWithdrawal describes a withdrawal as of the forecast's block,
 // although the archive may have moved on since.
 func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Withdrawal, error) {
-	settled, err := q.Applied.Archive.Settlement(w)
+	settled, err := q.Applied.Archive.Settlement(w, now.Head.Height)
 	if err != nil {
 		return nil, err
-	}
-	if settled.Height > now.Head.Height {
-		settled = archive.Settlement{}
 	}
 	e, err := q.epochAsOf(now, w.Epoch)
 	if err != nil {
 		return nil, err
 	}
 	var o forecast.Outlook
-	var paid *api.Payout
+	var paid, owed *api.Payout
 	if settled.Status == abi.Accepted {
 		paid = &api.Payout{To: q.keyAt(settled.Payee).String(), Amount: settled.Amount}
 	}
@@ -111,9 +108,13 @@ func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Wi
 	if w.Sale != (archive.Sale{}) {
 		due.To = q.keyAt(w.Sale.Buyer).String()
 	}
-	if settled.Height > 0 {
+	switch {
+	case settled.Status == chain.Owed:
+		owed, settled.Height = &api.Payout{To: q.keyAt(settled.Payee).String(), Amount: settled.Amount}, 0
+		o = now.Owed(owed, due)
+	case settled.Height > 0:
 		o = forecast.Settled(settled.Status, paid, due)
-	} else {
+	default:
 		o = now.Outlook(e, w.Height, w.Page())
 	}
 	moment := func(height uint64) *api.Moment {
@@ -128,7 +129,7 @@ func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Wi
 	described := &api.Withdrawal{
 		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(), Amount: w.Amount,
 		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
-		Stage: o.Stage, Rejection: o.Rejection, Why: o.Why, Overdue: o.Overdue, Delayed: o.Delayed(), Payout: paid,
+		Stage: o.Stage, Rejection: o.Rejection, Why: o.Why, Overdue: o.Overdue, Delayed: o.Delayed(), Payout: paid, Owed: owed,
 		Message: &api.MessageID{Chain: q.Chain.String(), Epoch: w.Epoch, Number: w.Message},
 		Saved:   moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
 		Expected: moment(o.Expected), Latest: moment(o.Latest),
@@ -147,7 +148,7 @@ func whyBought(sale archive.Sale, o forecast.Outlook) string {
 	switch {
 	case o.Stage == api.Stage_STAGE_PAID:
 		return why + " The escrow has since paid the buyer."
-	case o.Rejection == forecast.Mispaid:
+	case o.Rejection == forecast.Mispaid, o.Rejection == forecast.WrittenOff:
 		return why + " The escrow did not pay the buyer for it, and that is the buyer's loss."
 	case o.Stage == api.Stage_STAGE_REJECTED:
 		return why + " Kestrel rejected it, and that is the buyer's loss."

@@ -17,6 +17,7 @@ func SettlementOf(l *ledger.Ledger) seatwire.Settlement {
 		return seatwire.Epoch{Inputs: inputs, Terms: l.EnactmentOf(number), End: e.End, Withdrawals: e.Withdrawals}
 	}
 	s := seatwire.Settlement{Confirmed: l.ConfirmedEpoch(), Paid: l.PaidEpoch(), Target: l.TargetEpoch(), Escrow: l.Totals().Escrow}
+	s.Escrow -= min(s.Escrow, l.DebtSum()) // A validator sets the rest against the balances.
 	s.TargetEnd, s.Latest = closed(s.Target).End, closed(s.Confirmed)
 	latest, _ := l.Annal(s.Confirmed)
 	s.Before = latest.Before

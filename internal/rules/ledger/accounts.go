@@ -166,6 +166,8 @@ func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
 	switch _, exists := v.Account(m.To); {
 	case m.Amount == 0:
 		return chain.Malformed
+	case isTopUp(v, m) && v.repairUnderWay():
+		return chain.RepairDue
 	case isTopUp(v, m): // It opens no account.
 	case m.To.SmallOrder():
 		return chain.UnsafeKey

@@ -226,7 +226,7 @@ func (l *Ledger) CheckAmending(m chain.Move) chain.Reason {
 // countNotice counts only blocks that begin with the whole image published, and with room for a withdrawal.
 func (d *Draft) countNotice() {
 	l := d.l
-	if l.noticeLeft > 0 && l.pending.piecesLeft() == 0 && roomToWithdraw(l) {
+	if l.noticeLeft > 0 && l.pending.piecesLeft() == 0 && roomToWithdraw(l) && !l.debtsHoldTerms() {
 		l.noticeLeft--
 	}
 }
@@ -235,7 +235,9 @@ func roomToWithdraw(v view) bool {
 	return fits(v, usage{}, chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}, 0)
 }
 
-func (l *Ledger) noticeIsOver() bool { return l.pending != nil && l.noticeLeft == 0 }
+func (l *Ledger) noticeIsOver() bool {
+	return l.pending != nil && l.noticeLeft == 0 && !l.debtsHoldTerms()
+}
 
 // guestIsDue reports whether the next close enacts a new guest.
 func (l *Ledger) guestIsDue() bool { return l.noticeIsOver() && len(l.pending.terms.Image) > 0 }

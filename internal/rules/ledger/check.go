@@ -48,6 +48,10 @@ type view interface {
 	payee(epoch uint64, number uint32, r chain.Record) chain.Account
 	refundsOf(chain.PayPage) []chain.Refund
 	escrowFor(epoch uint64) uint64
+	KeepsDebts() bool
+	DebtSum() uint64
+	debtCount() int
+	repairUnderWay() bool
 
 	playing(id uint64) bool
 	referee(id uint64) game.Referee

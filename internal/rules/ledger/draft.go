@@ -89,11 +89,12 @@ func (d *Draft) BuildAndUndo() *chain.Block {
 	return b
 }
 
-// endBlock ends the block: the clock ticks, claims may win, seats may be vacated,
+// endBlock ends the block: debts may be paid, the clock ticks, claims may win, seats may be vacated,
 // stipends are paid, unbonded money is returned, a state may be recorded, an epoch may close.
 func (d *Draft) endBlock() *chain.Block {
 	l, out := d.l, &d.outcome
 	tick := !d.noTick && !d.LaneFull()
+	d.settleDebts()
 	d.endGames(tick)
 	if tick {
 		l.sinceClose++

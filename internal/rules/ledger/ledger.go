@@ -52,6 +52,7 @@ type counters struct {
 	totals Totals
 	state  chain.StateRoot // the last confirmed end state
 	inbox  inbox
+	debts  debts
 	pace
 	voteClock
 	amendments

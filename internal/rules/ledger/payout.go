@@ -62,8 +62,11 @@ func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
 }
 
 // Shortfall is how much the escrow lacks to pay the oldest unpaid epoch, as far as
-// its pages have been proved. No later epoch is paid until that one is.
+// its pages have been proved. No later epoch is paid until that one is. It is 0 on a ledger that KeepsDebts; see Lacking.
 func (l *Ledger) Shortfall() uint64 {
+	if l.KeepsDebts() {
+		return 0
+	}
 	e := l.epoch(l.PaidEpoch() + 1)
 	return e.Unfunded - min(e.Unfunded, l.escrowFor(e.Number))
 }
@@ -83,7 +86,7 @@ func canPay(v view, epoch uint64, number uint32) chain.Reason {
 		return chain.Malformed
 	case !e.unpaid.has(number):
 		return chain.Duplicate
-	case e.unfunded.has(number) && e.Unfunded > v.escrowFor(epoch):
+	case e.unfunded.has(number) && e.Unfunded > v.escrowFor(epoch) && !v.KeepsDebts():
 		return chain.OverEscrow
 	}
 	return chain.OK
@@ -102,9 +105,9 @@ func checkPage(v view, m chain.PayPage) chain.Reason {
 	return chain.OK
 }
 
-// checkPayout lets a page be paid whole or not at all. The first proof of a page that
-// the escrow cannot cover is not refused. It pays nothing, but every replica then
-// knows why the page is unpaid, and no validator is asked for it again in vain.
+// checkPayout lets a page be paid whole or not at all. One that the escrow cannot cover becomes debts.
+// On an older edition it stays unpaid, but its first proof is not refused. Every replica then
+// knows why it is unpaid, and no validator is asked for it again in vain.
 func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 	if reason := checkPage(v, m); reason != chain.OK {
 		return nil, reason
@@ -125,7 +128,15 @@ func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 			sum = saturatingAdd(sum, p.Amount)
 		}
 	}
-	if sum > v.escrowFor(m.Epoch) {
+	switch {
+	case covers(v, m, sum):
+	case v.KeepsDebts():
+		return func(d *Draft) {
+			d.owe(payouts, refunds)
+			d.notePage(m)
+			d.markPaid(m.Epoch, m.Number, sum)
+		}, chain.OK
+	default:
 		return func(d *Draft) {
 			e := d.remember(m.Epoch)
 			e.Unfunded, e.unfunded = saturatingAdd(e.Unfunded, sum), e.unfunded.with(m.Number)
@@ -170,7 +181,7 @@ func payoutsOf(v view, m chain.PayPage) []chain.Payout {
 func (d *Draft) markPaid(epoch uint64, number uint32, sum uint64) {
 	e := d.remember(epoch)
 	if e.unfunded.has(number) {
-		e.Unfunded, e.unfunded = e.Unfunded-sum, e.unfunded.without(number)
+		e.Unfunded, e.unfunded = left(e.Unfunded, sum), e.unfunded.without(number)
 	}
 	e.unpaid = e.unpaid.without(number)
 	e.PagesLeft--

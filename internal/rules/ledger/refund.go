@@ -55,7 +55,7 @@ func (l *Ledger) escrowFor(epoch uint64) uint64 {
 // place in the inbox, which may have filled while the shortfall kept the open epoch from closing.
 func isTopUp(v view, m chain.Pay) bool {
 	open, _ := v.Epoch(v.OpenEpoch())
-	return m.To == chain.Escrow && (open.refunds() || v.Constants().Continuous())
+	return m.To == chain.Escrow && (open.refunds() || v.Constants().Continuous() || v.KeepsDebts())
 }
 
 // depositsSize is the length of the section that writeDeposits writes. A chain whose guests have all had the first contract has none.

@@ -102,6 +102,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(applicationsSection, l.writeApplications)
 	tail.Section(votesSection, l.writeVotes)
 	tail.Section(formerFeesSection, l.writeFormerFees)
+	tail.Section(debtsSection, l.writeDebts)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -190,7 +191,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	}
 	r.Sections(wire.Sections{
 		referencesSection: next.readReferences, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
-		formerFeesSection: next.readFormerFees,
+		formerFeesSection: next.readFormerFees, debtsSection: next.readDebts,
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
 		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,

@@ -41,6 +41,9 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	if x := chain.ExtrasOf(e.Move); x != (chain.Extras{}) && !v.Constants().Has(chain.MoveExtras) {
 		return t, chain.NotEnabled
 	}
+	if reason := checkSolvent(v, e.Move); reason != chain.OK {
+		return t, reason
+	}
 	switch m := e.Move.(type) {
 	case chain.Pay:
 		reason = checkPay(v, &t, m)

@@ -598,7 +598,7 @@ func TestRecordsFollowSettlementsThoughNoBlockIsATick(t *testing.T) {
 	}
 }
 
-func TestLaterPagesAreListedOnlyWithinHalfALaneAndWhileTheEscrowIsWhole(t *testing.T) {
+func TestLaterPagesAreListedOnlyWithinHalfALaneThoughTheEscrowIsShort(t *testing.T) {
 	c := voting()
 	c.LaneMoves = 4
 	w := newWorld(t, c)
@@ -611,7 +611,7 @@ func TestLaterPagesAreListedOnlyWithinHalfALaneAndWhileTheEscrowIsWhole(t *testi
 	w.last(chain.OK, w.tally(w.ballot(1, stories...), honestSeat, liarSeat), settles(1, stories[0]), settles(2, stories[1]), settles(3, stories[2]))
 	whole := len(worklist.Of(w.Ledger).Payouts)
 	_, page := outbox(1, accepted(1, 2*supply))
-	if w.expect(chain.OK, honest, page); whole != 2 || len(worklist.Of(w.Ledger).Payouts) != 1 {
+	if w.expect(chain.OK, honest, page); whole != 2 || !w.InDebt() || len(worklist.Of(w.Ledger).Payouts) != 2 {
 		t.Fatalf("it lists %d epochs, and then %+v", whole, worklist.Of(w.Ledger).Payouts)
 	}
 }

@@ -46,7 +46,7 @@ func votesOf(l *ledger.Ledger) *Votes {
 // A block refuses these unless it also has all earlier pages. So they get only half a lane, and cannot crowd those out.
 func laterPayouts(l *ledger.Ledger, oldest Payout) (later []Payout) {
 	pages := uint64(len(oldest.Pages))
-	for number := oldest.Epoch + 1; number <= l.ConfirmedEpoch() && l.Shortfall() == 0; number++ {
+	for number := oldest.Epoch + 1; number <= l.ConfirmedEpoch(); number++ {
 		e, _ := l.Epoch(number)
 		p := Payout{number, e.End, chain.PagesOf(e.Withdrawals, e.Deposits)}
 		if pages += uint64(len(p.Pages)); pages > l.Constants().LanePages()/2 {

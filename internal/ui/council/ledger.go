@@ -55,6 +55,7 @@ func Begin(ctx context.Context, ledger *client.Client) (*Proposal, error) {
 	}
 	p.Terms = new(*p.old())
 	p.Terms.Follows, p.Terms.Image, p.Terms.KeepScratch, p.Terms.NoData = now.InForce, nil, false, false
+	p.Terms.WriteOff = nil
 	return p, nil
 }
 

@@ -153,7 +153,7 @@ func (p *Proposal) CheckPace(timed bool) error {
 // CheckBudget refuses terms under which a validator could not recover in time. The ledger knows nothing of this either.
 // A repair may keep a budget that is too short already, since one that raised it would have to wait for the escrow.
 func (p *Proposal) CheckBudget() error {
-	if p.Terms != nil && p.Terms.OnlyReplacesGuestOf(p.old()) && p.shortBudget(p.old()) != nil {
+	if p.Terms != nil && p.Terms.Repairs(p.old()) && p.shortBudget(p.old()) != nil {
 		return nil
 	}
 	return p.shortBudget(p.Terms)

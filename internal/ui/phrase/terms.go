@@ -33,6 +33,9 @@ func Changes(old, next *chain.Terms) (changes []string) {
 			say("Calls to that guest can have no data.")
 		}
 	}
+	if len(next.WriteOff) > 0 {
+		say("Every withdrawal from before the switch that the escrow owes as a debt to %s is written off, and never paid.", keys(next.WriteOff))
+	}
 	if old.Quorum != next.Quorum || !slices.Equal(old.Council, next.Council) {
 		say("The council becomes any %d of %s.", next.Quorum, keys(next.Council))
 	}

@@ -126,9 +126,12 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 		fmt.Fprintf(&text, "; the state after %d is recorded", s.RecordedEpoch)
 	}
 	if len(s.UnpaidEpochs) > 0 {
-		fmt.Fprintf(&text, "; pages are still to be paid in %v", s.UnpaidEpochs)
+		fmt.Fprintf(&text, "; withdrawals or refunds are still to be paid in %v", s.UnpaidEpochs)
 	}
 	fmt.Fprintf(&text, "\nEscrow   %s, for %d accounts\n", phrase.Dollars(s.Escrow), s.Accounts)
+	if s.Debts > 0 {
+		fmt.Fprintf(&text, "Debts    %s is owed, and not paid; kestrel debts says to whom\n", phrase.Dollars(s.Debts))
+	}
 	if rates, err := ask(ctx, w, w.Ledger.Rates); err == nil { // the rest is worth showing without them
 		fmt.Fprintf(&text, "Tips     %s for a slot, and %s for a call's unit\n", phrase.Dollars(rates.Slot), phrase.Dollars(rates.CallUnit))
 	}

@@ -121,6 +121,8 @@ func arrived(d *api.Withdrawal) bool { return d.Sale != nil || d.Stage.Final() }
 func describeStage(d *api.Withdrawal, v verdict) string {
 	stage, when := d.Stage.Word(), "There is no telling when it will be settled."
 	switch {
+	case d.Sale == nil && d.Owed != nil:
+		stage = "owed"
 	case d.Sale != nil:
 		stage, when = "bought", fmt.Sprintf("That is %s less than the amount, and it came at %s.", phrase.Dollars(d.Amount-d.Sale.Arrived), moment(d.Saved))
 	case d.Stage.Final():

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+)
+
+// Debts implements api.LedgerHandler.
+func (q *Service) Debts(ctx context.Context, _ *api.DebtsRequest) (*api.DebtsResponse, error) {
+	answer := new(api.DebtsResponse)
+	var debts []chain.Debt
+	daemon.Dear(ctx)
+	err := q.Reads.Read(ctx, func(l *ledger.Ledger) {
+		answer.Height, answer.Sum, answer.Lacking, debts = l.Height(), l.DebtSum(), l.Lacking(), l.Debts()
+	})
+	if err != nil {
+		return nil, err
+	}
+	creditors := creditorsOf(debts)
+	answer.Count, answer.More = uint64(len(debts)), len(creditors) > chain.MaxWriteOffs
+	for _, c := range creditors[:min(len(creditors), chain.MaxWriteOffs)] {
+		answer.Creditors = append(answer.Creditors, &api.Creditor{Key: q.keyAt(c.payee).String(), Count: c.count, Sum: c.sum})
+	}
+	return answer, nil
+}
+
+type creditor struct {
+	payee      chain.Account
+	count, sum uint64
+}
+
+// creditorsOf adds up debts by their payees, and puts those first who are owed most.
+func creditorsOf(debts []chain.Debt) []creditor {
+	all := map[chain.Account]creditor{}
+	for _, d := range debts {
+		c := all[d.Payee]
+		all[d.Payee] = creditor{d.Payee, c.count + 1, c.sum + min(d.Amount, math.MaxUint64-c.sum)}
+	}
+	return slices.SortedFunc(maps.Values(all), func(a, b creditor) int { return cmp.Or(cmp.Compare(b.sum, a.sum), cmp.Compare(a.payee, b.payee)) })
+}
+
+// unpaidEpochs lists the confirmed epochs that have debts, and then those that have pages left.
+func unpaidEpochs(l *ledger.Ledger) (numbers []uint64) {
+	for n := l.NextEpochInDebt(1); n > 0 && len(numbers) < MaxListed; n = l.NextEpochInDebt(n + 1) {
+		numbers = append(numbers, n)
+	}
+	for n := l.PaidEpoch() + 1; n <= l.ConfirmedEpoch(); n++ {
+		if e, _ := l.Epoch(n); e.PagesLeft > 0 {
+			numbers = append(numbers, n)
+		}
+	}
+	return slices.Compact(numbers)
+}
