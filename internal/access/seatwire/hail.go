@@ -18,11 +18,17 @@ import (
 const (
 	// HailSize is the length of a hail: a knock's fields, and then padding. Any path carries this much in one packet.
 	HailSize = 1200
-	// A hail is sent again after hailPause, hailTries times in all. Without an answer the seat calls as a stranger would.
-	hailPause, hailTries = 20 * time.Millisecond, 50
+	// A hail is sent again after hailPause.
+	hailPause = 20 * time.Millisecond
 	// mostHailed of a name's addresses are tried.
 	mostHailed = 8
 )
+
+// hailing is how many hails are sent, and for how many pauses an answer is awaited. Without one the seat calls as a stranger would.
+type hailing struct{ sends, pauses int }
+
+// The brief ones wait for a round trip of a sound path. They cost a replica that is down about as much as the patient ones do.
+var patientHails, briefHails = hailing{50, 50}, hailing{3, 8}
 
 // echo is what the reply to a hail begins with. It is the hail's ticket, which is random, so that only someone on the path can reply.
 func echo(hail []byte) []byte { return hail[BadgeOffset-8 : BadgeOffset : BadgeOffset] }
@@ -50,7 +56,7 @@ func (h *Host) Hailed(datagram []byte) []byte {
 }
 
 // hail takes in a replica's notice, and returns the way to call it. It fails only if the notice shows that no call would do.
-func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dialer, error) {
+func (c *Caller) hail(ctx context.Context, address string, purpose Purpose, how hailing) (dialer, error) {
 	// A process that is new to the replica needs the first notice to make its request for a lobby, and the second brings the grant.
 	var from net.Addr
 	for range 1 + len(c.heldKeys()) {
@@ -59,7 +65,7 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dia
 		k.badge, shown, _ = c.request(address)
 		hail := make([]byte, HailSize)
 		copy(hail, k.encode())
-		body, sender, answered := exchange(ctx, address, hail)
+		body, sender, answered := exchange(ctx, address, hail, how)
 		if !answered {
 			return DialTCP, nil
 		}
@@ -90,18 +96,18 @@ func (c *Caller) request(address string) (_ Badge, playing chain.Key, granted bo
 }
 
 // exchange sends a hail until it is answered, or refused, or has been sent often enough.
-func exchange(ctx context.Context, address string, hail []byte) (body []byte, from net.Addr, answered bool) {
+func exchange(ctx context.Context, address string, hail []byte, how hailing) (body []byte, from net.Addr, answered bool) {
 	host, port, _ := net.SplitHostPort(address)         // A bad address leaves no host.
 	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // The call that follows fails too, and says why.
 	var addresses []string
 	for _, ip := range ips[:min(len(ips), mostHailed)] {
 		addresses = append(addresses, net.JoinHostPort(ip, port))
 	}
-	return exchangeAmong(ctx, addresses, hail)
+	return exchangeAmong(ctx, addresses, hail, how)
 }
 
 // exchangeAmong hails a name's addresses in turn, since any of them may be dead.
-func exchangeAmong(ctx context.Context, addresses []string, hail []byte) (body []byte, from net.Addr, answered bool) {
+func exchangeAmong(ctx context.Context, addresses []string, hail []byte, how hailing) (body []byte, from net.Addr, answered bool) {
 	var conns []net.Conn
 	for _, address := range addresses {
 		conn, err := (&net.Dialer{Control: tuneHail}).DialContext(ctx, "udp", address)
@@ -111,11 +117,15 @@ func exchangeAmong(ctx context.Context, addresses []string, hail []byte) (body [
 		}
 	}
 	reply := make([]byte, HailSize)
-	for try := 0; try < hailTries && len(conns) > 0 && ctx.Err() == nil; try++ {
+	for try := 0; try < how.pauses && len(conns) > 0 && ctx.Err() == nil; try++ {
 		conn := conns[0]
 		conns = conns[1:]
 		_ = conn.SetDeadline(time.Now().Add(hailPause)) // The write sees any failure.
-		n, err := conn.Write(hail)
+		var n int
+		var err error
+		if try < how.sends {
+			_, err = conn.Write(hail)
+		}
 		if err == nil {
 			n, err = conn.Read(reply)
 		}

@@ -33,7 +33,7 @@ func TestWhatAStrangerTellsTheKernelOfAPathDoesNotSplitAHail(t *testing.T) {
 			_, _ = replica.WriteTo(echo(hail), from)
 		}
 	}()
-	_, _, answered := exchangeAmong(t.Context(), []string{replica.LocalAddr().String()}, make([]byte, HailSize))
+	_, _, answered := exchangeAmong(t.Context(), []string{replica.LocalAddr().String()}, make([]byte, HailSize), patientHails)
 	if !answered {
 		t.Error("no hail arrived")
 	}

@@ -27,7 +27,7 @@ func TestAHailGoesToEachOfANamesAddresses(t *testing.T) {
 			_, _ = sockets[2].WriteTo(echo(hail), from)
 		}
 	}()
-	if _, from, answered := exchangeAmong(t.Context(), addresses, make([]byte, HailSize)); !answered || from.String() != addresses[2] {
+	if _, from, answered := exchangeAmong(t.Context(), addresses, make([]byte, HailSize), patientHails); !answered || from.String() != addresses[2] {
 		t.Errorf("it was answered from %v", from)
 	}
 }

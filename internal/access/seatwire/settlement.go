@@ -44,6 +44,8 @@ type Settlement struct {
 	// buckets have no tokens to spare beyond what their budgets need.
 	Voting  bool
 	Drained []uint64
+	// Recalls says that every validator which can play the closed epochs makes spare calls. The replicas then recall their seats after a burst.
+	Recalls bool
 }
 
 // PageBits has a bit for each page of an epoch, in the order of chain.PagesOf.

@@ -28,6 +28,7 @@ const (
 	sectionWinners    = 7 // Section 5 had them without their terms.
 	sectionUnsummed   = 8
 	sectionVoting     = 9
+	sectionRecalls    = 10
 )
 
 // OldestBase is the oldest epoch from whose end a validator may be recovering.
@@ -68,6 +69,9 @@ func (s Summary) Encode() []byte {
 	if s.Settlement.Voting {
 		w.Section(sectionVoting, func(w *wire.Writer) { writeWords(w, s.Settlement.Drained) })
 	}
+	if s.Settlement.Recalls {
+		w.Section(sectionRecalls, func(w *wire.Writer) { w.Bool(true) })
+	}
 	return w
 }
 
@@ -83,6 +87,7 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 		sectionDeposited:  func(r *wire.Reader) { s.Settlement.Deposited = readWords(r) },
 		sectionUnsummed:   func(r *wire.Reader) { s.Settlement.DepositsUnknown = r.Bool() },
 		sectionVoting:     func(r *wire.Reader) { s.Settlement.Voting, s.Settlement.Drained = true, readWords(r) },
+		sectionRecalls:    func(r *wire.Reader) { s.Settlement.Recalls = r.Bool() },
 		sectionOwed:       func(r *wire.Reader) { s.Settlement.Owed, s.Settlement.Shortfall = readWords(r), r.U64() },
 		sectionWinners:    func(r *wire.Reader) { s.Settlement.Winners = wire.ReadList(r, 24, ReadWinner) },
 	})
