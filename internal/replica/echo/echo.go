@@ -6,6 +6,7 @@
 //
 // Each probes every other a hundred times a second, at random times, so that no flood can keep to
 // the gaps. It backs off where a path cannot carry so many (backoff.go). Some probes go in trains, to measure one flow's rate (train.go).
+// A burst of losses can be forgiven, at the price of every seat's connection (recall.go).
 //
 // Replicas that share an uplink reach each other without crossing it. So they must also probe a beacon beyond it (beacon.go).
 package echo
@@ -128,13 +129,17 @@ func (p *Prober) Verdict() Verdict {
 }
 
 func (p *Prober) verdictAt(now time.Time) Verdict {
-	v := judgePeers(readAll(p.peers, now))
+	return p.verdictBy(func(t *tally) time.Duration { return t.trip(now) })
+}
+
+func (p *Prober) verdictBy(trip func(*tally) time.Duration) Verdict {
+	v := judgePeers(readBy(p.peers, trip))
 	exit := p.lastExit.Load()
 	switch {
 	case exit != nil && exit.Disputed:
 		v.Pace, v.Lacks = 0, errTwoWaysIn
 	case len(p.beacons) > 0:
-		v = withBeacons(v, readAll(p.beacons, now))
+		v = withBeacons(v, readBy(p.beacons, trip))
 	case p.needsBeacon():
 		v.Pace, v.Lacks = 0, ErrNoBeacon
 	}
@@ -148,12 +153,17 @@ type reading struct {
 }
 
 func readAll(peers []*peer, now time.Time) []reading {
+	return readBy(peers, func(t *tally) time.Duration { return t.trip(now) })
+}
+
+// readBy calls trip with each peer's lock held.
+func readBy(peers []*peer, trip func(*tally) time.Duration) []reading {
 	readings := make([]reading, len(peers))
 	for i, peer := range peers {
 		peer.mu.Lock()
 		readings[i] = reading{trip: lostAfter}
 		if peer.route.to.IsValid() {
-			readings[i] = reading{peer.tally.trip(now), peer.isNear()}
+			readings[i] = reading{trip(&peer.tally), peer.isNear()}
 		}
 		peer.mu.Unlock()
 	}

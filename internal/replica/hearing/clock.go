@@ -9,7 +9,7 @@ import (
 // clock measures the time in which an honest seat could have been heard. It stands for four things:
 //
 //   - Starvation. A long gap between two sweeps counts for little.
-//   - A jam, in which bytes that nobody asked for fill the link.
+//   - A jam, in which bytes that nobody asked for fill the link, or a silence of the probes, in which it may be cut.
 //   - Held time: the longest that answers and floods have held any one replica's link since the call. Liars could
 //     otherwise send all their copies to the only replica that hears the honest seat. Holding links in turn gains them nothing.
 //   - Debt. Each new move stops every clock for as long as a sound path would need to bring it. So the time that a

@@ -10,7 +10,7 @@ const roundTime = 1250 * ms
 func TestTheTimesAreThoseOfTheProtocol(t *testing.T) {
 	got := TimingOf(reference)
 	got.PerMB, got.LeastDebt = got.PerMB.Round(ms), got.LeastDebt.Round(ms/10)
-	if want := (Timing{20 * ms, roundTime, time.Second, 186 * ms, 455 * ms, 13 * ms / 10, 100 * ms, 4 * time.Second, 6 * time.Second}); got != want {
+	if want := (Timing{20 * ms, roundTime, time.Second, 186 * ms, 455 * ms, 13 * ms / 10, 100 * ms, 4 * time.Second, 6 * time.Second, 1650 * ms}); got != want {
 		t.Errorf("%+v, want %+v", got, want)
 	}
 }

@@ -102,6 +102,11 @@ type Sweep struct {
 	Refused       bool // Some call was turned away.
 	Shut          bool // No seat can connect: a firewall has no room, or the replica has yet to learn who the seats are.
 	JustOpened    bool // The replica has admitted seats for less than Timing.Redial, so one that runs may have yet to call.
+
+	// These are set only where seats are recalled. JustOpened then goes by Timing.Recall.
+	Silent    bool // The probes' echoes have stopped, so the link may be cut.
+	Recalled  bool // The replica has hung up after a burst, and a seat may have yet to call again.
+	WaitEnded bool // This is the first sweep since JustOpened or Recalled.
 }
 
 // Swept ends a sweep.

@@ -1,0 +1,215 @@
+package echo
+
+import (
+	"testing"
+	"time"
+)
+
+const recallTakes, roundTime, sweep = 1650 * ms, 1250 * ms, 20 * ms
+
+// span is a time in which something held.
+type span struct{ from, to time.Duration }
+
+// recalled is what came of some faults at a replica that recalls its seats.
+type recalled struct {
+	hangUps []time.Duration
+	rounds  []span        // These counted. Each began as soon as the last had ended, or been voided.
+	void    time.Duration // No round could count for so long.
+}
+
+// recallFor plays a replica as its port would, and its rounds as its hearing would.
+func recallFor(lasts time.Duration, trip fate) (got recalled) {
+	r := Recall{Takes: recallTakes}
+	var swept, began, clock time.Duration
+	probeFor(lasts, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+		gap := at - swept
+		if gap < sweep {
+			return
+		}
+		swept, p.WithoutUplink = at, true
+		advice := r.Look(p, now)
+		if advice.HangUp {
+			got.hangUps = append(got.hangUps, at)
+		}
+		switch pace := p.verdictAt(now).Pace; {
+		case pace == 0 || r.Waits(now):
+			began, clock, got.void = at, 0, got.void+gap
+		case !advice.Stand:
+			clock += time.Duration(pace * float64(gap))
+		}
+		if clock >= roundTime {
+			got.rounds, began, clock = append(got.rounds, span{began, at}), at, 0
+		}
+	})
+	return got
+}
+
+// firstAfter returns the first round that ended after some time.
+func (r recalled) firstAfter(at time.Duration) span {
+	for _, round := range r.rounds {
+		if round.to > at {
+			return round
+		}
+	}
+	return span{never, never}
+}
+
+func within(at time.Duration, spans ...span) bool {
+	for _, s := range spans {
+		if s.from <= at && at < s.to {
+			return true
+		}
+	}
+	return false
+}
+
+func ownCuts(cuts ...span) fate {
+	return lostIf(func(_ int, at time.Duration) bool { return within(at, cuts...) })
+}
+
+func TestNoRoundCountsFromACutUntilTheSeatsHaveHadTimeToCallAgain(t *testing.T) {
+	const turnTakes = 910 * ms
+	for start := 6 * time.Second; start < 6*time.Second+roundTime; start += 250 * ms {
+		for _, lasts := range []time.Duration{400 * ms, time.Second} {
+			got := recallFor(start+5*time.Second, ownCuts(span{start, start + lasts}))
+			if len(got.hangUps) != 1 || !within(got.hangUps[0], span{start + lasts, start + lasts + 200*ms}) {
+				t.Fatalf("after a cut of %v at %v it hangs up at %v", lasts, start, got.hangUps)
+			}
+			round := got.firstAfter(start)
+			if round.from+turnTakes <= start {
+				round = got.firstAfter(round.to)
+			}
+			if back := got.hangUps[0] + recallTakes; !within(round.from, span{back - 2*sweep, back + 2*sweep}) {
+				t.Errorf("after a cut of %v at %v, and a hang-up at %v, the round %v counts", lasts, start, got.hangUps[0], round)
+			}
+		}
+	}
+}
+
+func TestCutsAtItsPeersCostAReplicaNothing(t *testing.T) { // bug 2601
+	got := recallFor(30*time.Second, lostIf(func(peer int, at time.Duration) bool {
+		return int(at/(1600*ms))%4 == peer && at%(1600*ms) < 500*ms
+	}))
+	if len(got.hangUps) > 0 || got.void > 0 || len(got.rounds) < 23 {
+		t.Errorf("it hangs up at %v, rounds are void for %v, and %d count", got.hangUps, got.void, len(got.rounds))
+	}
+}
+
+// A round that is called at any time must end within a block at three of five replicas.
+func TestReplicasThatAreCutOffInTurnLeaveAMajorityOfRounds(t *testing.T) { // bug 2601
+	const spacing, lasts = 1600 * ms, 30 * time.Second
+	var hangUps [5][]time.Duration
+	for own := range hangUps {
+		got := recallFor(lasts, lostIf(func(peer int, at time.Duration) bool {
+			cut := int(at/spacing) % 5
+			return at > 2*time.Second && at%spacing < 500*ms && (cut == own || cut == (own+1+peer)%5)
+		}))
+		hangUps[own] = got.hangUps
+		if n := time.Duration(len(got.hangUps)); n < 3 || n > 4 || got.void > n*(recallTakes+2*sweep) {
+			t.Errorf("replica %d hangs up at %v, and its rounds are void for %v", own, got.hangUps, got.void)
+		}
+	}
+	for called := 10 * time.Second; called < lasts-2*time.Second; called += 100 * ms {
+		inTime := 0
+		for _, all := range hangUps {
+			ends := called + roundTime
+			for _, at := range all {
+				if within(called, span{at - 600*ms - roundTime, at + recallTakes}) {
+					ends = at + recallTakes + roundTime
+				}
+			}
+			if ends <= called+2*time.Second {
+				inTime++
+			}
+		}
+		if inTime < 3 {
+			t.Errorf("the round that is called at %v ends in time at %d replicas", called, inTime)
+		}
+	}
+}
+
+func TestWhatIsNoSolidBurstIsNeverForgiven(t *testing.T) {
+	for name, lost := range map[string]func(int, time.Duration) bool{
+		"one probe in 14":          func(_ int, at time.Duration) bool { return at/time.Microsecond%14 == 0 },
+		"20 ms in every 200":       func(_ int, at time.Duration) bool { return at%(200*ms) < 20*ms },
+		"200 ms in every 2 s":      func(_ int, at time.Duration) bool { return at%(2*time.Second) < 200*ms },
+		"half a second in every 2": func(_ int, at time.Duration) bool { return at%(2*time.Second) < 500*ms },
+		"one shares the site":      func(peer int, _ time.Duration) bool { return peer > 0 },
+		"bursts hide among losses": func(peer int, at time.Duration) bool {
+			return peer == 1 && at%time.Second < 400*ms || peer > 1 && at%(100*ms) < 80*ms
+		},
+		"cuts have losses between": func(_ int, at time.Duration) bool { return at%(8*time.Second) < 500*ms || at%(200*ms) < 20*ms },
+	} {
+		// The first losses may be fewer than a twentieth of what is remembered.
+		got := recallFor(30*time.Second, lostIf(func(peer int, at time.Duration) bool { return at >= 6*time.Second && lost(peer, at) }))
+		if round := got.firstAfter(13 * time.Second); round.to != never {
+			t.Errorf("%s: the round %v counts", name, round)
+		}
+	}
+}
+
+// A peer at the replica's own site goes on echoing while the uplink is cut, and the other two are dead.
+func TestABurstThatTooFewPeersSpeakAgainstIsTheReplicasOwn(t *testing.T) {
+	cut := span{10 * time.Second, 10500 * ms}
+	got := recallFor(15*time.Second, lostIf(func(peer int, at time.Duration) bool { return peer > 1 || peer == 1 && within(at, cut) }))
+	if round := got.firstAfter(cut.to); len(got.hangUps) != 1 || !within(round.from, span{cut.to + recallTakes, 13 * time.Second}) {
+		t.Errorf("it hangs up at %v, and the round %v counts", got.hangUps, round)
+	}
+}
+
+func TestLossesOrDelaysThatAreAimedAtTheCallsStartTheWaitAfresh(t *testing.T) {
+	cut := span{6 * time.Second, 6500 * ms}
+	for aim := 6700 * ms; aim < 8100*ms; aim += 275 * ms {
+		for _, harm := range []time.Duration{never, 400 * ms} {
+			aimed := span{aim, aim + 120*ms}
+			got := recallFor(12*time.Second, func(peer int, at time.Duration) time.Duration {
+				if within(at, aimed) {
+					return harm
+				}
+				return ownCuts(cut)(peer, at)
+			})
+			if round := got.firstAfter(cut.to); len(got.hangUps) != 1 || !within(round.from, span{aim + recallTakes, 10100 * ms}) {
+				t.Errorf("with probes taking %v from %v on, it hangs up at %v, and the round %v counts", harm, aim, got.hangUps, round)
+			}
+		}
+	}
+}
+
+func TestALongCutCostsAsMuchAsWithoutRecalls(t *testing.T) {
+	for _, lasts := range []time.Duration{2500 * ms, 10 * time.Second} {
+		cut := span{6 * time.Second, 6*time.Second + lasts}
+		got := recallFor(cut.to+15*time.Second, ownCuts(cut))
+		if round := got.firstAfter(cut.from + 340*ms); !within(round.from, span{cut.to + memory, cut.to + 10*time.Second}) {
+			t.Errorf("after the cut %v, the round %v counts", cut, round)
+		}
+	}
+}
+
+func TestALinkThatIsOnlyLongOrALittleLossyIsNeverRecalled(t *testing.T) {
+	for name, c := range map[string]struct {
+		trip   fate
+		rounds int
+	}{
+		"one probe in 50": {lostIf(func(_ int, at time.Duration) bool { return at/time.Microsecond%50 == 49 }), 15},
+		"trips of 400 ms, and a peer is cut": {func(peer int, at time.Duration) time.Duration {
+			if peer == 0 && at%(8*time.Second) > 7*time.Second {
+				return never
+			}
+			return 400 * ms
+		}, 7},
+	} {
+		if got := recallFor(20*time.Second, c.trip); len(got.hangUps) > 0 || len(got.rounds) < c.rounds {
+			t.Errorf("%s: it hangs up at %v, and %d rounds count", name, got.hangUps, len(got.rounds))
+		}
+	}
+}
+
+func TestTimeInWhichTheReplicaServedNobodyIsNoPartOfTheWait(t *testing.T) {
+	r, start := Recall{Takes: recallTakes}, time.Unix(100, 0)
+	r.Begin(start)
+	r.Stalled(start, time.Minute)
+	r.Stalled(start.Add(3*time.Second), 2*time.Second)
+	if end := start.Add(recallTakes + 2*time.Second); !r.Waits(end.Add(-ms)) || r.Waits(end) {
+		t.Errorf("it waits for %v", r.until.Sub(start))
+	}
+}
