@@ -110,6 +110,8 @@ const (
 	// Kestrel's program changed the account's balance in Kestrel, though no move named the
 	// account, as when another's call pays it. It has no move, and only a watcher lists it.
 	EventKind_EVENT_KIND_ADJUSTMENT EventKind = 10
+	// An application emitted events in a call. It has no move and no money, and only that application's feed lists it.
+	EventKind_EVENT_KIND_EMISSION EventKind = 90
 )
 
 // Enum value maps for EventKind.
@@ -126,6 +128,7 @@ var (
 		8:  "EVENT_KIND_RETURN",
 		9:  "EVENT_KIND_REFUND",
 		10: "EVENT_KIND_ADJUSTMENT",
+		90: "EVENT_KIND_EMISSION",
 	}
 	EventKind_value = map[string]int32{
 		"EVENT_KIND_UNSPECIFIED": 0,
@@ -139,6 +142,7 @@ var (
 		"EVENT_KIND_RETURN":      8,
 		"EVENT_KIND_REFUND":      9,
 		"EVENT_KIND_ADJUSTMENT":  10,
+		"EVENT_KIND_EMISSION":    90,
 	}
 )
 
@@ -4895,8 +4899,10 @@ type FeedRequest struct {
 	// newest_first the newest block. A cursor below the floor fails with "out_of_range".
 	// One that a restore has undone fails for good, with "invalid_argument" and the detail Undone.
 	// Oldest first, a bare height from after the first outage of a majority fails with "invalid_argument" and the detail Unplaced.
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	NewestFirst   bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	Cursor      string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	NewestFirst bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	// Only for a watcher: an application's id in place of the key. The feed then lists its emissions.
+	App           string `protobuf:"bytes,90,opt,name=app,proto3" json:"app,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4957,6 +4963,13 @@ func (x *FeedRequest) GetNewestFirst() bool {
 		return x.NewestFirst
 	}
 	return false
+}
+
+func (x *FeedRequest) GetApp() string {
+	if x != nil {
+		return x.App
+	}
+	return ""
 }
 
 type FeedResponse struct {
@@ -5162,7 +5175,9 @@ type Event struct {
 	LedgerIn  uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
 	LedgerOut uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
 	// The same as cursor.
-	Resume        string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
+	// A watcher sets it under the kernel: for an accepted call, for an adjustment that one call made, and for an emission.
+	AppCall       *AppCall `protobuf:"bytes,90,opt,name=app_call,json=appCall,proto3" json:"app_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5267,6 +5282,141 @@ func (x *Event) GetResume() string {
 	return ""
 }
 
+func (x *Event) GetAppCall() *AppCall {
+	if x != nil {
+		return x.AppCall
+	}
+	return nil
+}
+
+// AppCall is an application's part in an event. It is a watcher's word.
+type AppCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The application's id.
+	App string `protobuf:"bytes,1,opt,name=app,proto3" json:"app,omitempty"`
+	// The call. A watcher's Result tells more of it.
+	Message *MessageID `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Set for an emission: the index of the caller's account.
+	Caller *uint32 `protobuf:"varint,3,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
+	// What the call emitted, in the caller's feed and in the application's. An adjustment has none.
+	Events []*AppEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	// The watcher has not kept them, as when the epoch had more results than it keeps.
+	EventsLost    bool `protobuf:"varint,5,opt,name=events_lost,json=eventsLost,proto3" json:"events_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppCall) Reset() {
+	*x = AppCall{}
+	mi := &file_ledger_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppCall) ProtoMessage() {}
+
+func (x *AppCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppCall.ProtoReflect.Descriptor instead.
+func (*AppCall) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *AppCall) GetApp() string {
+	if x != nil {
+		return x.App
+	}
+	return ""
+}
+
+func (x *AppCall) GetMessage() *MessageID {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *AppCall) GetCaller() uint32 {
+	if x != nil && x.Caller != nil {
+		return *x.Caller
+	}
+	return 0
+}
+
+func (x *AppCall) GetEvents() []*AppEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *AppCall) GetEventsLost() bool {
+	if x != nil {
+		return x.EventsLost
+	}
+	return false
+}
+
+// AppEvent is an application's own claim, and moves no money.
+type AppEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The four that were given to emit.
+	Words         []uint64 `protobuf:"varint,1,rep,packed,name=words,proto3" json:"words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppEvent) Reset() {
+	*x = AppEvent{}
+	mi := &file_ledger_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppEvent) ProtoMessage() {}
+
+func (x *AppEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppEvent.ProtoReflect.Descriptor instead.
+func (*AppEvent) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *AppEvent) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
 type VerdictResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
@@ -5288,7 +5438,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5300,7 +5450,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5313,7 +5463,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{61}
+	return file_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -5374,7 +5524,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5536,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5549,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{62}
+	return file_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -5480,7 +5630,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5492,7 +5642,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5505,7 +5655,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{63}
+	return file_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -5540,7 +5690,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5552,7 +5702,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5565,7 +5715,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{64}
+	return file_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -5613,7 +5763,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5625,7 +5775,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5638,7 +5788,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{65}
+	return file_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -5669,7 +5819,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5681,7 +5831,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5694,7 +5844,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{66}
+	return file_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -5743,7 +5893,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[67]
+	mi := &file_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +5905,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[67]
+	mi := &file_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +5918,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{67}
+	return file_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -5793,7 +5943,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[68]
+	mi := &file_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5805,7 +5955,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[68]
+	mi := &file_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5818,7 +5968,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{68}
+	return file_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -5845,7 +5995,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[69]
+	mi := &file_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5857,7 +6007,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[69]
+	mi := &file_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5870,7 +6020,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{69}
+	return file_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -5926,7 +6076,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[70]
+	mi := &file_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5938,7 +6088,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[70]
+	mi := &file_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5951,7 +6101,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{70}
+	return file_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -6382,12 +6532,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\aback_to\x18\x01 \x01(\tR\x06backTo\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x10\n" +
-	"\x0eOlderElsewhere\"p\n" +
+	"\x0eOlderElsewhere\"\x82\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xbc\x02\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\x10\n" +
+	"\x03app\x18Z \x01(\tR\x03app\"\xbc\x02\n" +
 	"\fFeedResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
 	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
@@ -6402,7 +6553,7 @@ const file_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\"=\n" +
 	"\aStretch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\x04R\x03eraJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xcf\x02\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03eraJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xff\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
@@ -6415,7 +6566,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"ledger_out\x18\t \x01(\x04R\tledgerOut\x12\x16\n" +
 	"\x06resume\x18\n" +
-	" \x01(\tR\x06resume\"\xab\x01\n" +
+	" \x01(\tR\x06resume\x12.\n" +
+	"\bapp_call\x18Z \x01(\v2\x13.kestrel.v1.AppCallR\aappCall\"\xc3\x01\n" +
+	"\aAppCall\x12\x10\n" +
+	"\x03app\x18\x01 \x01(\tR\x03app\x12/\n" +
+	"\amessage\x18\x02 \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\x12\x1b\n" +
+	"\x06caller\x18\x03 \x01(\rH\x00R\x06caller\x88\x01\x01\x12,\n" +
+	"\x06events\x18\x04 \x03(\v2\x14.kestrel.v1.AppEventR\x06events\x12\x1f\n" +
+	"\vevents_lost\x18\x05 \x01(\bR\n" +
+	"eventsLostB\t\n" +
+	"\a_caller\" \n" +
+	"\bAppEvent\x12\x14\n" +
+	"\x05words\x18\x01 \x03(\x04R\x05words\"\xab\x01\n" +
 	"\x0fVerdictResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x1c\n" +
@@ -6477,7 +6639,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x06*\x96\x02\n" +
+	"\x0eSTAGE_REJECTED\x10\x06*\xaf\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12EVENT_KIND_PAYMENT\x10\x01\x12\x16\n" +
@@ -6490,7 +6652,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11EVENT_KIND_RETURN\x10\b\x12\x15\n" +
 	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
 	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
-	"2\x81\n" +
+	"\x12\x17\n" +
+	"\x13EVENT_KIND_EMISSION\x10Z2\x81\n" +
 	"\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
@@ -6527,7 +6690,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -6592,24 +6755,26 @@ var file_ledger_proto_goTypes = []any{
 	(*FeedResponse)(nil),          // 60: kestrel.v1.FeedResponse
 	(*Stretch)(nil),               // 61: kestrel.v1.Stretch
 	(*Event)(nil),                 // 62: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 63: kestrel.v1.VerdictResponse
-	(*AttestRequest)(nil),         // 64: kestrel.v1.AttestRequest
-	(*AttestResponse)(nil),        // 65: kestrel.v1.AttestResponse
-	(*SignedReceipt)(nil),         // 66: kestrel.v1.SignedReceipt
-	(*ReplicaSignature)(nil),      // 67: kestrel.v1.ReplicaSignature
-	(*Certificate)(nil),           // 68: kestrel.v1.Certificate
-	(*BalanceProof)(nil),          // 69: kestrel.v1.BalanceProof
-	(*RatesRequest)(nil),          // 70: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 71: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 72: kestrel.v1.Moment
-	nil,                           // 73: kestrel.v1.LookupResponse.ReplacedEntry
-	nil,                           // 74: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 75: google.protobuf.Timestamp
+	(*AppCall)(nil),               // 63: kestrel.v1.AppCall
+	(*AppEvent)(nil),              // 64: kestrel.v1.AppEvent
+	(*VerdictResponse)(nil),       // 65: kestrel.v1.VerdictResponse
+	(*AttestRequest)(nil),         // 66: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 67: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 68: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 69: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 70: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 71: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 72: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 73: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 74: kestrel.v1.Moment
+	nil,                           // 75: kestrel.v1.LookupResponse.ReplacedEntry
+	nil,                           // 76: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 77: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	75, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	77, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	14, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	13, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	12, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
@@ -6633,21 +6798,21 @@ var file_ledger_proto_depIdxs = []int32{
 	38, // 23: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
 	44, // 24: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
 	44, // 25: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	73, // 26: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
-	72, // 27: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	75, // 26: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
+	74, // 27: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
 	46, // 28: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
 	51, // 29: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
 	45, // 30: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	72, // 31: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	74, // 31: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
 	51, // 32: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
 	51, // 33: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
 	0,  // 34: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	72, // 35: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	72, // 36: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	72, // 37: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	72, // 38: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	72, // 39: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	72, // 40: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	74, // 35: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	74, // 36: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	74, // 37: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	74, // 38: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	74, // 39: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	74, // 40: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
 	53, // 41: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
 	52, // 42: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
 	46, // 43: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
@@ -6656,59 +6821,62 @@ var file_ledger_proto_depIdxs = []int32{
 	62, // 46: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
 	61, // 47: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
 	1,  // 48: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	72, // 49: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	74, // 49: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
 	44, // 50: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	63, // 51: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	66, // 52: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	74, // 53: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	67, // 54: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	68, // 55: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	69, // 56: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	68, // 57: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	75, // 58: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 59: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 60: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 61: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 62: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	15, // 63: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	20, // 64: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	24, // 65: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
-	27, // 66: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	29, // 67: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
-	32, // 68: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	35, // 69: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	40, // 70: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	42, // 71: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	47, // 72: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	49, // 73: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	59, // 74: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	54, // 75: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	64, // 76: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	70, // 77: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 78: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 79: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 80: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 81: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	16, // 82: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	21, // 83: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	25, // 84: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
-	28, // 85: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	30, // 86: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
-	33, // 87: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	36, // 88: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	41, // 89: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	43, // 90: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	48, // 91: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	50, // 92: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	60, // 93: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	55, // 94: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	65, // 95: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	71, // 96: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	78, // [78:97] is the sub-list for method output_type
-	59, // [59:78] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	65, // 51: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	63, // 52: kestrel.v1.Event.app_call:type_name -> kestrel.v1.AppCall
+	46, // 53: kestrel.v1.AppCall.message:type_name -> kestrel.v1.MessageID
+	64, // 54: kestrel.v1.AppCall.events:type_name -> kestrel.v1.AppEvent
+	68, // 55: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	76, // 56: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	69, // 57: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	70, // 58: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	71, // 59: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	70, // 60: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	77, // 61: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 62: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 63: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 64: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 65: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	15, // 66: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	20, // 67: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	24, // 68: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
+	27, // 69: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	29, // 70: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
+	32, // 71: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	35, // 72: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	40, // 73: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	42, // 74: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	47, // 75: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	49, // 76: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	59, // 77: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	54, // 78: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	66, // 79: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	72, // 80: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 81: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 82: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 83: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 84: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	16, // 85: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	21, // 86: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	25, // 87: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	28, // 88: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	30, // 89: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
+	33, // 90: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	36, // 91: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	41, // 92: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	43, // 93: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	48, // 94: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	50, // 95: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	60, // 96: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	55, // 97: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	67, // 98: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	73, // 99: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	81, // [81:100] is the sub-list for method output_type
+	62, // [62:81] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -6724,7 +6892,8 @@ func file_ledger_proto_init() {
 		(*ApplicationRequest_Id)(nil),
 		(*ApplicationRequest_Number)(nil),
 	}
-	file_ledger_proto_msgTypes[62].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[61].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[64].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -6735,7 +6904,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

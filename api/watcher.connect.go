@@ -65,6 +65,7 @@ type WatcherClient interface {
 	// a message whose verdict it lacks. The answer ends before that one, and a call that
 	// would begin with it fails: with "unavailable" until it is executed, and with
 	// "data_loss" if this watcher will never know. Newest first, it leaves such verdicts out.
+	// Under the kernel it also lists an application's events, and its floor may lie above the ledger's, at the oldest state that it could get.
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Page proves a page of the last confirmed epoch's outbox. Every older one is
 	// paid. Otherwise it fails with "not_found".
@@ -241,6 +242,7 @@ type WatcherHandler interface {
 	// a message whose verdict it lacks. The answer ends before that one, and a call that
 	// would begin with it fails: with "unavailable" until it is executed, and with
 	// "data_loss" if this watcher will never know. Newest first, it leaves such verdicts out.
+	// Under the kernel it also lists an application's events, and its floor may lie above the ledger's, at the oldest state that it could get.
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Page proves a page of the last confirmed epoch's outbox. Every older one is
 	// paid. Otherwise it fails with "not_found".

@@ -726,51 +726,6 @@ func (x *CallReport) GetEvents() []*AppEvent {
 	return nil
 }
 
-type AppEvent struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The four that were given to emit.
-	Words         []uint64 `protobuf:"varint,1,rep,packed,name=words,proto3" json:"words,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AppEvent) Reset() {
-	*x = AppEvent{}
-	mi := &file_watcher_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AppEvent) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AppEvent) ProtoMessage() {}
-
-func (x *AppEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AppEvent.ProtoReflect.Descriptor instead.
-func (*AppEvent) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *AppEvent) GetWords() []uint64 {
-	if x != nil {
-		return x.Words
-	}
-	return nil
-}
-
 type TryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chain's id.
@@ -792,7 +747,7 @@ type TryRequest struct {
 
 func (x *TryRequest) Reset() {
 	*x = TryRequest{}
-	mi := &file_watcher_proto_msgTypes[10]
+	mi := &file_watcher_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +759,7 @@ func (x *TryRequest) String() string {
 func (*TryRequest) ProtoMessage() {}
 
 func (x *TryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[10]
+	mi := &file_watcher_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +772,7 @@ func (x *TryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryRequest.ProtoReflect.Descriptor instead.
 func (*TryRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{10}
+	return file_watcher_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TryRequest) GetChain() string {
@@ -892,7 +847,7 @@ type TryResponse struct {
 
 func (x *TryResponse) Reset() {
 	*x = TryResponse{}
-	mi := &file_watcher_proto_msgTypes[11]
+	mi := &file_watcher_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +859,7 @@ func (x *TryResponse) String() string {
 func (*TryResponse) ProtoMessage() {}
 
 func (x *TryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[11]
+	mi := &file_watcher_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +872,7 @@ func (x *TryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryResponse.ProtoReflect.Descriptor instead.
 func (*TryResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{11}
+	return file_watcher_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TryResponse) GetHeight() uint64 {
@@ -1002,7 +957,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_watcher_proto_msgTypes[12]
+	mi := &file_watcher_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +969,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[12]
+	mi := &file_watcher_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +982,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{12}
+	return file_watcher_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Payment) GetAccount() uint32 {
@@ -1067,7 +1022,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_watcher_proto_msgTypes[13]
+	mi := &file_watcher_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1034,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[13]
+	mi := &file_watcher_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1047,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{13}
+	return file_watcher_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetChain() string {
@@ -1136,7 +1091,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_watcher_proto_msgTypes[14]
+	mi := &file_watcher_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1103,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[14]
+	mi := &file_watcher_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1116,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{14}
+	return file_watcher_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -1252,9 +1207,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\x04fuel\x18\x01 \x01(\x04R\x04fuel\x12\x0e\n" +
 	"\x02pc\x18\x02 \x01(\rR\x02pc\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\tR\x05fault\x12,\n" +
-	"\x06events\x18\x04 \x03(\v2\x14.kestrel.v1.AppEventR\x06events\" \n" +
-	"\bAppEvent\x12\x14\n" +
-	"\x05words\x18\x01 \x03(\x04R\x05words\"\xac\x01\n" +
+	"\x06events\x18\x04 \x03(\v2\x14.kestrel.v1.AppEventR\x06events\"\xac\x01\n" +
 	"\n" +
 	"TryRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x10\n" +
@@ -1314,7 +1267,7 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
@@ -1325,40 +1278,40 @@ var file_watcher_proto_goTypes = []any{
 	(*PageResponse)(nil),         // 6: kestrel.v1.PageResponse
 	(*ResultResponse)(nil),       // 7: kestrel.v1.ResultResponse
 	(*CallReport)(nil),           // 8: kestrel.v1.CallReport
-	(*AppEvent)(nil),             // 9: kestrel.v1.AppEvent
-	(*TryRequest)(nil),           // 10: kestrel.v1.TryRequest
-	(*TryResponse)(nil),          // 11: kestrel.v1.TryResponse
-	(*Payment)(nil),              // 12: kestrel.v1.Payment
-	(*ReadRequest)(nil),          // 13: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 14: kestrel.v1.ReadResponse
-	(*VerdictResponse)(nil),      // 15: kestrel.v1.VerdictResponse
+	(*TryRequest)(nil),           // 9: kestrel.v1.TryRequest
+	(*TryResponse)(nil),          // 10: kestrel.v1.TryResponse
+	(*Payment)(nil),              // 11: kestrel.v1.Payment
+	(*ReadRequest)(nil),          // 12: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 13: kestrel.v1.ReadResponse
+	(*VerdictResponse)(nil),      // 14: kestrel.v1.VerdictResponse
+	(*AppEvent)(nil),             // 15: kestrel.v1.AppEvent
 	(*MessageID)(nil),            // 16: kestrel.v1.MessageID
 	(*FeedRequest)(nil),          // 17: kestrel.v1.FeedRequest
 	(*FeedResponse)(nil),         // 18: kestrel.v1.FeedResponse
 }
 var file_watcher_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
-	15, // 1: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
+	14, // 1: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
 	8,  // 2: kestrel.v1.ResultResponse.report:type_name -> kestrel.v1.CallReport
-	9,  // 3: kestrel.v1.CallReport.events:type_name -> kestrel.v1.AppEvent
+	15, // 3: kestrel.v1.CallReport.events:type_name -> kestrel.v1.AppEvent
 	8,  // 4: kestrel.v1.TryResponse.report:type_name -> kestrel.v1.CallReport
-	12, // 5: kestrel.v1.TryResponse.payments:type_name -> kestrel.v1.Payment
+	11, // 5: kestrel.v1.TryResponse.payments:type_name -> kestrel.v1.Payment
 	0,  // 6: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
 	2,  // 7: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
 	16, // 8: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
 	17, // 9: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
 	5,  // 10: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
 	16, // 11: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
-	13, // 12: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
-	10, // 13: kestrel.v1.Watcher.Try:input_type -> kestrel.v1.TryRequest
+	12, // 12: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
+	9,  // 13: kestrel.v1.Watcher.Try:input_type -> kestrel.v1.TryRequest
 	1,  // 14: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
 	3,  // 15: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	15, // 16: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
+	14, // 16: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
 	18, // 17: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
 	6,  // 18: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
 	7,  // 19: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
-	14, // 20: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
-	11, // 21: kestrel.v1.Watcher.Try:output_type -> kestrel.v1.TryResponse
+	13, // 20: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
+	10, // 21: kestrel.v1.Watcher.Try:output_type -> kestrel.v1.TryResponse
 	14, // [14:22] is the sub-list for method output_type
 	6,  // [6:14] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1378,7 +1331,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { FeedRequestSchema, FeedResponseSchema, MessageIDSchema, VerdictResponse, VerdictResponseSchema } from "./ledger_pb.js";
+import type { AppEvent, FeedRequestSchema, FeedResponseSchema, MessageIDSchema, VerdictResponse, VerdictResponseSchema } from "./ledger_pb.js";
 import { file_ledger } from "./ledger_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file watcher.proto.
  */
 export const file_watcher: GenFile = /*@__PURE__*/
-  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IscDCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIYChB2b3VjaGVzX2Zvcl9rZXB0GCMgASgIEg8KB3ZlcnNpb24YKCABKAkSDQoFdHJpYWwYPCABKAhKBAgNEA5KBAgPEBBKBAgSEBMiRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCIsCgtQYWdlUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIOCgZudW1iZXIYAiABKA0iKgoMUGFnZVJlc3BvbnNlEgwKBHBhZ2UYASABKAwSDAoEcGF0aBgCIAMoCSJ2Cg5SZXN1bHRSZXNwb25zZRIsCgd2ZXJkaWN0GAEgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USDgoGcmVzdWx0GAIgASgMEiYKBnJlcG9ydBgDIAEoCzIWLmtlc3RyZWwudjEuQ2FsbFJlcG9ydCJbCgpDYWxsUmVwb3J0EgwKBGZ1ZWwYASABKAQSCgoCcGMYAiABKA0SDQoFZmF1bHQYAyABKAkSJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudCIZCghBcHBFdmVudBINCgV3b3JkcxgBIAMoBCJ4CgpUcnlSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEgsKA2FwcBgCIAEoCRIMCgRmcm9tGAMgASgNEg0KBWxpbWl0GAQgASgEEhAKCGFyZ3VtZW50GAUgASgEEgwKBGRhdGEYBiABKAwSEQoJYWxsb3dhbmNlGAcgASgNIvABCgtUcnlSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEAoIYWNjZXB0ZWQYAiABKAgSEQoJcmVqZWN0aW9uGAMgASgJEg4KBnJlc3VsdBgEIAEoDBImCgZyZXBvcnQYBSABKAsyFi5rZXN0cmVsLnYxLkNhbGxSZXBvcnQSEQoJYWxsb3dhbmNlGAYgASgEEg0KBWNlbGxzGAcgASgEEhQKDGNlbGxzX3RvX2J1eRgIIAEoBBIlCghwYXltZW50cxgJIAMoCzITLmtlc3RyZWwudjEuUGF5bWVudBIVCg1tb3JlX3BheW1lbnRzGAogASgIIjoKB1BheW1lbnQSDwoHYWNjb3VudBgBIAEoDRIQCghyZWNlaXZlZBgCIAEoBBIMCgRzZW50GAMgASgEIkkKC1JlYWRSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEg4KBm9mZnNldBgCIAEoDRIOCgZsZW5ndGgYAyABKA0SCwoDYXBwGAQgASgJIk8KDFJlYWRSZXNwb25zZRIMCgRkYXRhGAEgASgMEg4KBmhlaWdodBgCIAEoBBINCgVob2xkcxgDIAEoBBISCgpmcmVlX2NlbGxzGAQgASgEMvkDCgdXYXRjaGVyEkUKBlN0YXR1cxIgLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1c1JlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXMSQgoHQmFsYW5jZRIaLmtlc3RyZWwudjEuQmFsYW5jZVJlcXVlc3QaGy5rZXN0cmVsLnYxLkJhbGFuY2VSZXNwb25zZRI9CgdWZXJkaWN0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2USOwoGUmVzdWx0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGi5rZXN0cmVsLnYxLlJlc3VsdFJlc3BvbnNlEjkKBFJlYWQSFy5rZXN0cmVsLnYxLlJlYWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5SZWFkUmVzcG9uc2USNgoDVHJ5EhYua2VzdHJlbC52MS5UcnlSZXF1ZXN0Ghcua2VzdHJlbC52MS5UcnlSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger]);
+  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IscDCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIYChB2b3VjaGVzX2Zvcl9rZXB0GCMgASgIEg8KB3ZlcnNpb24YKCABKAkSDQoFdHJpYWwYPCABKAhKBAgNEA5KBAgPEBBKBAgSEBMiRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCIsCgtQYWdlUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIOCgZudW1iZXIYAiABKA0iKgoMUGFnZVJlc3BvbnNlEgwKBHBhZ2UYASABKAwSDAoEcGF0aBgCIAMoCSJ2Cg5SZXN1bHRSZXNwb25zZRIsCgd2ZXJkaWN0GAEgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USDgoGcmVzdWx0GAIgASgMEiYKBnJlcG9ydBgDIAEoCzIWLmtlc3RyZWwudjEuQ2FsbFJlcG9ydCJbCgpDYWxsUmVwb3J0EgwKBGZ1ZWwYASABKAQSCgoCcGMYAiABKA0SDQoFZmF1bHQYAyABKAkSJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudCJ4CgpUcnlSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEgsKA2FwcBgCIAEoCRIMCgRmcm9tGAMgASgNEg0KBWxpbWl0GAQgASgEEhAKCGFyZ3VtZW50GAUgASgEEgwKBGRhdGEYBiABKAwSEQoJYWxsb3dhbmNlGAcgASgNIvABCgtUcnlSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEAoIYWNjZXB0ZWQYAiABKAgSEQoJcmVqZWN0aW9uGAMgASgJEg4KBnJlc3VsdBgEIAEoDBImCgZyZXBvcnQYBSABKAsyFi5rZXN0cmVsLnYxLkNhbGxSZXBvcnQSEQoJYWxsb3dhbmNlGAYgASgEEg0KBWNlbGxzGAcgASgEEhQKDGNlbGxzX3RvX2J1eRgIIAEoBBIlCghwYXltZW50cxgJIAMoCzITLmtlc3RyZWwudjEuUGF5bWVudBIVCg1tb3JlX3BheW1lbnRzGAogASgIIjoKB1BheW1lbnQSDwoHYWNjb3VudBgBIAEoDRIQCghyZWNlaXZlZBgCIAEoBBIMCgRzZW50GAMgASgEIkkKC1JlYWRSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEg4KBm9mZnNldBgCIAEoDRIOCgZsZW5ndGgYAyABKA0SCwoDYXBwGAQgASgJIk8KDFJlYWRSZXNwb25zZRIMCgRkYXRhGAEgASgMEg4KBmhlaWdodBgCIAEoBBINCgVob2xkcxgDIAEoBBISCgpmcmVlX2NlbGxzGAQgASgEMvkDCgdXYXRjaGVyEkUKBlN0YXR1cxIgLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1c1JlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXMSQgoHQmFsYW5jZRIaLmtlc3RyZWwudjEuQmFsYW5jZVJlcXVlc3QaGy5rZXN0cmVsLnYxLkJhbGFuY2VSZXNwb25zZRI9CgdWZXJkaWN0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2USOwoGUmVzdWx0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGi5rZXN0cmVsLnYxLlJlc3VsdFJlc3BvbnNlEjkKBFJlYWQSFy5rZXN0cmVsLnYxLlJlYWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5SZWFkUmVzcG9uc2USNgoDVHJ5EhYua2VzdHJlbC52MS5UcnlSZXF1ZXN0Ghcua2VzdHJlbC52MS5UcnlSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger]);
 
 /**
  * @generated from message kestrel.v1.WatcherStatusRequest
@@ -415,25 +415,6 @@ export const CallReportSchema: GenMessage<CallReport> = /*@__PURE__*/
   messageDesc(file_watcher, 8);
 
 /**
- * @generated from message kestrel.v1.AppEvent
- */
-export type AppEvent = Message<"kestrel.v1.AppEvent"> & {
-  /**
-   * The four that were given to emit.
-   *
-   * @generated from field: repeated uint64 words = 1;
-   */
-  words: bigint[];
-};
-
-/**
- * Describes the message kestrel.v1.AppEvent.
- * Use `create(AppEventSchema)` to create a new message.
- */
-export const AppEventSchema: GenMessage<AppEvent> = /*@__PURE__*/
-  messageDesc(file_watcher, 9);
-
-/**
  * @generated from message kestrel.v1.TryRequest
  */
 export type TryRequest = Message<"kestrel.v1.TryRequest"> & {
@@ -490,7 +471,7 @@ export type TryRequest = Message<"kestrel.v1.TryRequest"> & {
  * Use `create(TryRequestSchema)` to create a new message.
  */
 export const TryRequestSchema: GenMessage<TryRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 10);
+  messageDesc(file_watcher, 9);
 
 /**
  * @generated from message kestrel.v1.TryResponse
@@ -562,7 +543,7 @@ export type TryResponse = Message<"kestrel.v1.TryResponse"> & {
  * Use `create(TryResponseSchema)` to create a new message.
  */
 export const TryResponseSchema: GenMessage<TryResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 11);
+  messageDesc(file_watcher, 10);
 
 /**
  * @generated from message kestrel.v1.Payment
@@ -591,7 +572,7 @@ export type Payment = Message<"kestrel.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_watcher, 12);
+  messageDesc(file_watcher, 11);
 
 /**
  * @generated from message kestrel.v1.ReadRequest
@@ -631,7 +612,7 @@ export type ReadRequest = Message<"kestrel.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 13);
+  messageDesc(file_watcher, 12);
 
 /**
  * @generated from message kestrel.v1.ReadResponse
@@ -665,7 +646,7 @@ export type ReadResponse = Message<"kestrel.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 14);
+  messageDesc(file_watcher, 13);
 
 /**
  * Watcher is served by every watcher and provider. It knows what the ledger does
@@ -713,6 +694,7 @@ export const Watcher: GenService<{
    * a message whose verdict it lacks. The answer ends before that one, and a call that
    * would begin with it fails: with "unavailable" until it is executed, and with
    * "data_loss" if this watcher will never know. Newest first, it leaves such verdicts out.
+   * Under the kernel it also lists an application's events, and its floor may lie above the ledger's, at the oldest state that it could get.
    *
    * @generated from rpc kestrel.v1.Watcher.Feed
    */
