@@ -153,7 +153,10 @@ func (m *model) endResigned() {
 		}
 		m.vacate(key)
 		for _, other := range m.seats {
-			if other.silence = 0; quiet {
+			if !m.votes() {
+				other.silence = 0
+			}
+			if quiet {
 				other.burntIn, other.repeatedIn = nil, nil
 			}
 		}

@@ -36,7 +36,7 @@ func (m *model) tokens(s *seat) uint64 {
 func (m *model) late(s *seat) bool {
 	b := bucketOf(m.played())
 	grace := b.grace
-	if m.tokens(s) < b.grace {
+	if m.tokens(s) < b.grace && !s.joining {
 		grace = b.shortGrace
 	}
 	// The epoch after its reach closed first, so that one is overdue if any later one is.
@@ -58,7 +58,9 @@ func (m *model) endBuckets(tick bool) {
 	}
 	for _, s := range m.seats {
 		late := m.late(s)
-		if !late || spared && m.tokens(s) > 0 {
+		if !late && s.joining {
+			s.spent, s.joining, s.excused = 0, false, m.open.epoch-1
+		} else if !late || spared && m.tokens(s) > 0 {
 			s.spent -= min(s.spent, b.refill)
 		} else if counted {
 			s.spent = min(s.spent+b.token, b.capacity())

@@ -177,7 +177,7 @@ func (m *model) confirm(g *game) {
 	out := m.outboxes[g.epoch-1]
 	out.end, out.accounts = winner.End, len(m.balances)
 	m.last, m.confirmed = winner, g.epoch
-	m.dropVotes(winner.End)
+	m.dropVotes(winner.End, !g.settled)
 
 	annal := chain.Annal{Start: g.inputs.Start, Inbox: out.inbox, Before: m.lastAnnal}
 	m.lastAnnal = annal.Hash()

@@ -135,9 +135,7 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 	}
 	if !seated {
 		m.seats[sender] = &seat{playing: sender}
-		if waiting.amount > 0 {
-			m.seats[sender].spent = bucketOf(m.played()).capacity()
-		}
+		m.seats[sender].voter = voter{spent: bucketOf(m.played()).capacity(), joining: m.votes() && waiting.amount == 0}
 	}
 	s := m.seats[sender]
 	s.stake += amount
@@ -197,7 +195,8 @@ func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
 	if m.Rules >= fourthEdition && key != s.playing {
 		s.inherited = s.claims + m.lostPlaces(s)
 	}
-	s.rekeyedIn, s.playing, s.ends = m.period, key, nil
+	s.rekeyedIn, s.playing = m.period, key
+	m.replaceEnds(&s.voter, nil)
 	return nil
 }
 

@@ -18,6 +18,16 @@ type voter struct {
 	voted     uint64            // the newest confirmed epoch whose true end it has voted for
 	spent     uint64            // the units that its bucket lacks
 	talliedAt uint64            // the height of its last tally
+	excused   uint64            // No game of an epoch up to this one empties its bucket.
+	joining   bool
+}
+
+// replaceEnds excuses the seat if it loses any of the ends that it had.
+func (m *model) replaceEnds(v *voter, ends []chain.StateRoot) {
+	if len(ends) < len(v.ends) || !slices.Equal(ends[:len(v.ends)], v.ends) {
+		v.excused = m.open.epoch - 1
+	}
+	v.ends = ends
 }
 
 // voting is what the model keeps of the votes of the whole chain.
@@ -51,7 +61,7 @@ func (m *model) leadVoting(move chain.Move) *breach {
 		b := m.roll(move)
 		if b == nil {
 			for _, s := range m.seats {
-				s.spent = 0
+				s.spent, s.joining = 0, false
 			}
 		}
 		return b
@@ -137,14 +147,16 @@ func (m *model) checkFit(v chain.Vote) *breach {
 
 // afterVote is a seat's votes once one that fits has been tallied.
 func (m *model) afterVote(v voter, vote chain.Vote) voter {
-	v.ends, v.talliedAt = nil, m.height
+	var ends []chain.StateRoot
+	v.talliedAt = m.height
 	for i, said := range vote.Epochs {
 		if epoch := vote.First + uint64(i); epoch <= m.confirmed {
 			v.voted = max(v.voted, epoch)
 		} else {
-			v.ends = append(v.ends, said.End)
+			ends = append(ends, said.End)
 		}
 	}
+	m.replaceEnds(&v, ends)
 	return v
 }
 
@@ -180,12 +192,15 @@ func (m *model) tally(move chain.Tally) *breach {
 }
 
 // dropVotes follows any confirmation.
-func (m *model) dropVotes(end chain.StateRoot) {
+func (m *model) dropVotes(end chain.StateRoot, byGame bool) {
 	for _, s := range m.seats {
 		if len(s.ends) > 0 && s.ends[0] == end {
 			s.ends, s.voted = s.ends[1:], m.confirmed
 		} else {
 			s.ends = nil
+		}
+		if byGame && m.wary == 0 && s.voted < m.confirmed && s.excused < m.confirmed {
+			s.spent = bucketOf(m.played()).capacity()
 		}
 	}
 }

@@ -181,7 +181,9 @@ func (d *Draft) vacateResigned() {
 		if l.seats[a].hasLostPlaces() {
 			continue
 		}
-		d.vacate(seat)
+		if d.vacate(seat); l.Played().Voting() {
+			continue // A seat's bucket decides whether it is waited for.
+		}
 		for _, other := range l.seats {
 			other.Silent = 0
 			d.putSeat(other)

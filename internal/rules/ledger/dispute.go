@@ -134,6 +134,7 @@ func (d *Draft) confirm(g *dispute, claim int) {
 	e.Claims, e.Span, e.End, e.Claimant = uint32(len(g.claims)), g.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
 	d.freeBond(claimAt{g.Epoch(), claim})
 	d.confirmEnd(e, uint64(winner.serial))
+	d.emptyAbsentees(e.Number)
 }
 
 // confirmEnd makes the End of the oldest pending epoch the confirmed state. The next epoch's game is the one that builds on the claim with a serial.

@@ -175,6 +175,6 @@ func (d *Draft) rekey(owner chain.Account, key chain.Key) {
 		seat.Inherited = seat.places(d.l.Played())
 	}
 	seat.Playing, seat.Rekeyed = key, d.l.period
-	seat.ends = "" // A thief may have given those votes.
+	seat.setEnds("", d.l.OpenEpoch()-1) // A thief may have given those votes.
 	d.putSeat(seat)
 }

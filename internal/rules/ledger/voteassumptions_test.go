@@ -43,7 +43,11 @@ func TestALieThatIsRefutedAtOnceStillRefillsTheBucketUntilItsWindowEnds(t *testi
 
 		var lasted uint64
 		for ; w.ConfirmedEpoch() == 0; lasted++ {
-			w.step(true) // The honest seat is too busy to vote.
+			if lasted+1 < c.Window-stood {
+				w.step(true) // The honest seat is too busy to vote until the last block.
+			} else {
+				w.step(true, honestSeat)
+			}
 		}
 		if lasted != c.Window-stood || lasted < 2*b.Grace {
 			t.Errorf("after a lie had stood for %d ticks, the dispute lasted %d", stood, lasted)

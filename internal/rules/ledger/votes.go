@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -17,7 +18,21 @@ import (
 type Voter struct {
 	Voted uint64 // the newest confirmed epoch whose true end it has voted for, or 0
 	Spent uint64 // of its chain.WaitBucket
-	ends  ends   // It has voted for these ends of the oldest pending epochs.
+	// Joining says that the seat was staked with fresh money, and has yet to catch up. Its bucket is empty until then, and is then filled.
+	Joining bool
+
+	ends ends // It has voted for these ends of the oldest pending epochs.
+	// excused is the newest epoch that had closed when the seat last lost votes, or caught up after joining.
+	// If it has no true vote on a later epoch, it has had none since that closed.
+	excused uint64
+}
+
+// setEnds replaces the seat's votes on the pending epochs, of which the newest is closed.
+func (v *Voter) setEnds(next ends, closed uint64) {
+	if !strings.HasPrefix(string(next), string(v.ends)) {
+		v.excused = closed
+	}
+	v.ends = next
 }
 
 // ends is a list of state roots. It is a string, so that seats can be copied and compared.
@@ -110,12 +125,6 @@ func readVote(v view, vote chain.Vote) (given Voter, _ chain.Reason) {
 	return given, chain.OK
 }
 
-// with returns a seat's votes once the ledger has taken some more.
-func (v Voter) with(given Voter) Voter {
-	v.Voted, v.ends = max(v.Voted, given.Voted), given.ends
-	return v
-}
-
 // Wants returns a test of whether a tally of a vote, as the draft's next entry, could have a seat's signature.
 func (d *Draft) Wants(vote chain.Vote) func(Seat) bool {
 	given, reason := readVote(d.l, vote)
@@ -125,7 +134,7 @@ func (d *Draft) Wants(vote chain.Vote) func(Seat) bool {
 
 // wants takes one vote from a seat in a block, which bounds the block, and only one that takes the seat further.
 func wants(s standings, used usage, seat Seat, given Voter) bool {
-	return !slices.Contains(used.voters, seat.Account) && s.reach(seat.with(given)) > s.reach(seat.Voter)
+	return !slices.Contains(used.voters, seat.Account) && s.reach(given) > s.reach(seat.Voter)
 }
 
 func checkTally(v view, used usage, m chain.Tally) (effect, chain.Reason) {
@@ -150,7 +159,8 @@ func checkTally(v view, used usage, m chain.Tally) (effect, chain.Reason) {
 	return func(d *Draft) {
 		for _, signer := range m.Signers {
 			seat := d.l.seats[signer.Seat]
-			seat.Voter = seat.with(given)
+			seat.Voted = max(seat.Voted, given.Voted)
+			seat.setEnds(given.ends, d.l.OpenEpoch()-1)
 			d.putSeat(seat)
 			d.used.voters = append(d.used.voters, signer.Seat)
 		}

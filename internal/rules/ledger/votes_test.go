@@ -259,12 +259,6 @@ func TestAResignedSeatKeepsItsVeto(t *testing.T) {
 	w.last(chain.Early, w.votes(lie, liarSeat), w.entry(honest, chain.Unstake{Amount: chain.WholeStake}), settles(1, lie))
 }
 
-func TestANewcomerHasAVetoOnEpochsThatHaveClosed(t *testing.T) {
-	w, lie := drained(t, voting(), liarSeat), anyStory('x')
-	w.closeWith(chain.Transfer{To: bob, Amount: 1})
-	w.last(chain.Early, w.votes(lie, liarSeat), w.entry(alice, chain.Stake{Amount: bond}), settles(2, lie))
-}
-
 func TestARekeyDropsAThiefsVotesAndLeavesTheBucket(t *testing.T) {
 	w, truth, lie := pending(t, voting(), 1), anyStory('t'), anyStory('x')
 	for range grace + 5 {
@@ -379,6 +373,7 @@ func TestADisputeRefillsEveryBucketThatIsNotEmptyAndSparesAFewTicksAfter(t *test
 	}
 	w.closeWith(chain.Transfer{To: bob, Amount: 1})
 	w.refute(truth, anyStory('x'))
+	w.last(chain.OK, w.tally(w.ballot(2, truth), honestSeat)) // It still owes a vote on epoch 3.
 	b := w.Played().WaitBucket()
 	step := func(by int64) {
 		t.Helper()
@@ -422,6 +417,9 @@ func TestUnbondingMoneyBuysAnEmptyBucket(t *testing.T) {
 	}
 	w.noTicks = true
 	w.last(chain.OK, w.entry(alice, chain.Pay{To: liar, Amount: 5}), w.entry(liar, chain.Stake{Amount: bond}), w.entry(bob, chain.Stake{Amount: bond}))
+	w.last(chain.OK, w.entry(bob, chain.Rekey{Key: playing(w.voter(bob).Account)}))
+	w.noTicks = false
+	w.step(false, w.voter(bob).Account, liarSeat)
 	w.wantTokens(liar, 0)
 	w.wantTokens(bob, 21)
 }
@@ -562,8 +560,9 @@ func TestTheGameAfterAnUnclaimedSettlementHasAnUnusedSerial(t *testing.T) {
 	w, truth, lie := pending(t, voting(), 3), anyStory('t'), anyStory('x')
 	w.refute(truth, lie)
 	w.last(chain.OK, w.entry(liar, lie.claim(chain.GameID(2, 1))))
+	w.last(chain.OK, w.votes(truth, honestSeat, liarSeat))
 	w.until(confirmed)
-	w.last(chain.OK, w.votes(truth, honestSeat, liarSeat), settles(2, truth))
+	w.last(chain.OK, settles(2, truth))
 	if got := w.gameIDs(); !slices.Equal(got, []uint64{chain.GameID(3, 1)}) {
 		t.Fatalf("the games are %v", got)
 	}

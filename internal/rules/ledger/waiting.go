@@ -46,7 +46,11 @@ func (d *Draft) chargeSeats(tick bool) {
 	s := l.standings()
 	for _, was := range l.seats {
 		seat, late := was, s.reach(was.Voter) < l.overdue(b.GraceAt(was.Spent))
-		seat.Spent = b.AfterTick(seat.Spent, late, counted, spared)
+		if !seat.Joining {
+			seat.Spent = b.AfterTick(seat.Spent, late, counted, spared)
+		} else if late = s.reach(was.Voter) < l.overdue(b.Grace); !late {
+			seat.Spent, seat.Joining, seat.excused = 0, false, l.OpenEpoch()-1
+		}
 		if !late {
 			seat.Silent = 0
 		} else if counted {
@@ -69,12 +73,27 @@ func (l *Ledger) runDry(s Seat) bool {
 	return l.Played().Voting() && !s.Elector(l.Played().WaitBucket())
 }
 
-// newVoter is a new seat's. Money that is unbonding can be staked again at once, so a full bucket for that would let one bond delay users for ever.
-func (l *Ledger) newVoter(unbonding uint64) Voter {
-	if unbonding > 0 {
-		return Voter{Spent: l.Played().WaitBucket().Capacity}
+// emptyAbsentees follows a game's win, which comes a window or more after its epoch's close. A seat that has had no true vote
+// on the epoch in all that time could not have defended it either, so it is beyond its budgets. The dispute may have refilled its
+// bucket, and users would then wait a second window for it. While a restore is suspected, the seat may have voted in a lost block.
+func (d *Draft) emptyAbsentees(won uint64) {
+	l := d.l
+	if !l.Played().Voting() || l.wary > 0 {
+		return
 	}
-	return Voter{}
+	empty := l.Played().WaitBucket().Capacity
+	for _, seat := range l.seats {
+		if max(seat.Voted, seat.excused) < won && seat.Spent < empty {
+			seat.Spent = empty
+			d.putSeat(seat)
+		}
+	}
+}
+
+// newVoter is a new seat's. Its bucket is empty, so that nobody waits while its validator catches up.
+// Money that is unbonding can be staked again at once, so a filling for that would let one bond delay users for ever.
+func (l *Ledger) newVoter(unbonding uint64) Voter {
+	return Voter{Spent: l.Played().WaitBucket().Capacity, Joining: l.Played().Voting() && unbonding == 0}
 }
 
 // fillBuckets follows a restore, since the backup may be from a time when the honest seat was away.
@@ -82,7 +101,7 @@ func (l *Ledger) newVoter(unbonding uint64) Voter {
 func (d *Draft) fillBuckets() {
 	for _, seat := range d.l.seats {
 		if seat.Spent > 0 {
-			seat.Spent = 0
+			seat.Spent, seat.Joining = 0, false
 			d.putSeat(seat)
 		}
 	}
@@ -111,14 +130,16 @@ func (l *Ledger) writeVotes(w *wire.Writer) {
 	for _, seat := range l.Seats() {
 		w.U64(seat.Voted)
 		w.U64(seat.Spent)
+		w.Bool(seat.Joining)
 		w.Bytes([]byte(seat.ends))
+		w.U64(seat.excused)
 	}
 }
 
 func (l *Ledger) readVotes(r *wire.Reader) {
 	l.voteClock = voteClock{wire.ReadList(r, 8, (*wire.Reader).U64), r.U64()}
 	for _, seat := range l.Seats() {
-		if seat.Voter = (Voter{r.U64(), r.U64(), ends(r.Bytes())}); len(seat.ends)%endSize != 0 {
+		if seat.Voter = (Voter{r.U64(), r.U64(), r.Bool(), ends(r.Bytes()), r.U64()}); len(seat.ends)%endSize != 0 {
 			r.Fail()
 		}
 		l.seats[seat.Account] = seat
