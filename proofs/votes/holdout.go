@@ -1,7 +1,7 @@
 package main
 
-// This is one bad seat as users meet it. All others vote at once, and there are no disputes, since a bond pays for those.
-// Users keep their own account of how long it has made them wait.
+// This is one bad seat as users meet it. All others vote at once. Users keep their own account of how long it has made them wait.
+// They leave out the ticks of a dispute, which a bond pays for. A hostile seat meets none, since it can refill by voting anyway.
 
 type conduct int
 
@@ -9,6 +9,7 @@ const (
 	hostile  conduct = iota // It votes, rekeys, leaves and stakes again as it likes.
 	dead                    // It never votes.
 	mistaken                // It signs a false end of each epoch at once.
+	joining                 // It is new, and its validator is still catching up.
 )
 
 type waits struct {
@@ -17,6 +18,7 @@ type waits struct {
 	count, confirmed int8
 	voted            int8 // The seat has voted on so many of those.
 	since            int8
+	disputed         bool // The oldest pending epoch has rivals.
 	spent            uint64
 }
 
@@ -36,7 +38,7 @@ func (h *holdout) overdue(s *waits) (n int8) {
 func (h *holdout) late(s *waits) bool {
 	overdue := h.overdue(s)
 	switch {
-	case h.conduct == mistaken && h.without == "checking a vote's end":
+	case h.conduct == mistaken && (s.disputed || h.without == "checking a vote's end"):
 		return false
 	case overdue <= s.confirmed && h.without == "owing votes on confirmed epochs":
 		return false
@@ -48,7 +50,7 @@ func (h *holdout) late(s *waits) bool {
 
 // successors counts a debt in the bucket's units. It is the time for which users have waited beyond the grace, less the seat's share of the rest.
 func (h *holdout) successors(s waits, debt uint64) {
-	if debt > h.bucket.Capacity+h.bucket.Token {
+	if debt > h.bucket.Capacity+h.bucket.Token || debt > 0 && h.conduct == joining {
 		h.failure = "one seat has delayed users for more than its share"
 		return
 	}
@@ -62,6 +64,16 @@ func (h *holdout) successors(s waits, debt uint64) {
 	}
 	if h.without == "serving the wait before a filling" {
 		try(func(t *waits) { t.spent = 0 }) // A power cut, after which witnesses end the wait.
+	}
+	if h.conduct != hostile && s.count > s.confirmed {
+		try(func(t *waits) { t.disputed = true })
+	}
+	if s.disputed && h.overdue(&s) > s.confirmed {
+		try(func(t *waits) {
+			if t.disputed, t.confirmed = false, t.confirmed+1; h.without != "emptying at a game's end" {
+				t.spent = h.bucket.Capacity
+			}
+		})
 	}
 	if h.conduct == hostile {
 		try(func(t *waits) { t.voted = min(t.voted+1, t.count) })
@@ -85,16 +97,16 @@ func (h *holdout) tick(s waits, debt uint64) {
 	for i := range s.count {
 		s.ages[i] = min(s.ages[i]+1, int8(h.bucket.Grace))
 	}
-	for s.confirmed < s.count && (s.voted > s.confirmed || !elector) {
+	for !s.disputed && s.confirmed < s.count && (s.voted > s.confirmed || !elector) {
 		s.confirmed++
 	}
-	if s.confirmed < h.overdue(&s) {
+	if !s.disputed && s.confirmed < h.overdue(&s) {
 		debt += h.bucket.Token
 	} else if h.conduct == hostile { // A broken seat has one bucket for ever.
 		debt -= min(debt, h.bucket.Refill)
 	}
 	late := h.late(&s) && (counted || h.without != "asking for a vote when idle")
-	s.spent = h.bucket.AfterTick(s.spent, late, counted, false)
+	s.spent = h.bucket.AfterTick(s.spent, late, counted, s.disputed)
 	for s.confirmed > 1 && uint64(s.ages[1]) >= h.bucket.Grace {
 		copy(s.ages[:], append(s.ages[1:], 0))
 		s.count, s.confirmed, s.voted = s.count-1, s.confirmed-1, max(s.voted-1, 0)
@@ -104,5 +116,9 @@ func (h *holdout) tick(s waits, debt uint64) {
 
 func (c conduct) check(z sizes) result {
 	h := &holdout{sizes: z, conduct: c}
-	return h.run(waits{ages: [16]int8{int8(z.bucket.Grace)}, count: 1, confirmed: 1, voted: 1}, h.successors)
+	first := waits{ages: [16]int8{int8(z.bucket.Grace)}, count: 1, confirmed: 1, voted: 1}
+	if c == joining && z.without == "" {
+		first.voted, first.spent = 0, z.bucket.Capacity
+	}
+	return h.run(first, h.successors)
 }

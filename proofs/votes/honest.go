@@ -7,6 +7,7 @@ import "math/bits"
 // may have any number of blocks. The chain is endless, since epochs are counted from the oldest that is pending.
 //
 // The games have no timers here. proofs/settle shows that the truth wins each, so the adversary picks when it does.
+// A real game ends a window or more after its close. That is the cover, and two graces for the ticks in which a dispute keeps the seat busy.
 
 const mostPending = 4
 
@@ -28,7 +29,10 @@ const (
 type epoch struct {
 	age, claims int8
 	entry       int8 // Its game cannot be won for so many more ticks. See sizes.openEntry.
+	owed        int8 // It has lacked the seat's true vote for so many ticks that were neither lost nor busy. Or it is excused.
 }
+
+const excused = -1
 
 // message is the seat's vote and claim on their way. There is one at a time, as a call has one slot for each seat.
 type message struct {
@@ -132,6 +136,7 @@ func (h *honest) arrive(s *state) {
 	if s.sent.votes >= 0 && !s.forged {
 		s.voted, s.behind = max(s.voted, h.counting(s, s.sent.votes)), false
 		s.changing = s.changing && s.voted < s.pending
+		s.owe(s.voted, 0)
 	}
 	s.sent = message{}
 }
@@ -148,6 +153,26 @@ func (s *state) confirm() {
 	if s.sent.left > 0 {
 		s.sent.votes, s.sent.claim = max(s.sent.votes-1, -1), max(s.sent.claim-1, 0)
 	}
+}
+
+// owe says for how long each of the oldest epochs has lacked the seat's vote.
+func (s *state) owe(epochs, ticks int8) {
+	for i := range epochs {
+		s.epochs[i].owed = ticks
+	}
+}
+
+// tooLong is the fewest such ticks after which a game can end. A window is shorter than the span, so only one budget is lost in it.
+func (h *honest) tooLong() int8 { return int8(h.bucket.Cover) - h.budget + 1 }
+
+// dropVotes excuses the seat if it had any. The planted error has a name, and leaves epochs that may be of any age.
+func (h *honest) dropVotes(s *state, planted string) {
+	if h.without == planted {
+		s.owe(s.voted, h.tooLong())
+	} else if s.voted > 0 {
+		s.owe(s.pending, excused)
+	}
+	s.voted = 0
 }
 
 // restart is what a new key or a new seat knows: the ledger has none of its votes.
@@ -170,8 +195,11 @@ func (h *honest) successors(s state, spent uint64) {
 		change(&t)
 		h.add(t, spent)
 	}
-	h.playGames(s, try)
-	h.changeHands(s, try)
+	h.playGames(s, spent, try)
+	h.changeKeys(s, try)
+	h.restore(s, spent)
+	h.handOver(s)
+	h.amend(s)
 	try(h.send)
 	if s.sent.left > 0 {
 		try(h.arrive) // It may be quicker than is promised.
@@ -183,7 +211,7 @@ func (h *honest) successors(s state, spent uint64) {
 	}
 }
 
-func (h *honest) playGames(s state, try func(func(*state))) {
+func (h *honest) playGames(s state, spent uint64, try func(func(*state))) {
 	if s.pending == 0 || s.since >= h.spacing && s.pending < h.pending {
 		try(func(t *state) { t.pending, t.since = t.pending+1, 0 })
 	}
@@ -202,52 +230,13 @@ func (h *honest) playGames(s state, try func(func(*state))) {
 	oldest := s.epochs[0]
 	wins := next > 0 && oldest.age >= h.period() && oldest.entry == 0
 	settles := s.voted > 0 && !s.wary && (oldest.claims == unclaimed || oldest.claims == loneTruth)
+	if wins && oldest.owed == h.tooLong() && (!s.wary || h.without == "emptying no bucket during a wait") {
+		spent = h.bucket.Capacity
+	}
 	if wins || settles {
-		try((*state).confirm)
+		s.confirm()
+		h.add(s, spent)
 	}
-}
-
-// changeHands has the thefts of keys, the rekeys, the restores and the hand-overs.
-func (h *honest) changeHands(s state, try func(func(*state))) {
-	if s.key == owner {
-		try(func(t *state) { t.key, t.sent = thief, message{} })
-	} else if s.pending > 0 {
-		try(func(t *state) { t.forged, t.voted = true, 0 })
-	}
-	try(func(t *state) {
-		t.key, t.forged = owner, t.forged && h.without == "dropping votes at a rekey"
-		t.restart()
-	})
-	if s.wary && s.key != revivedThief { // The wait is longer than the budgets, so the rekey has been repeated.
-		try(func(t *state) { t.wary = false })
-	}
-	if s.key != owner {
-		return
-	}
-
-	restored, level := s, uint64(0)
-	if h.without == "filling at a restore" {
-		level = h.bucket.Capacity // The seat was away when the backup was made.
-	}
-	restored.key, restored.wary, restored.lost = revivedThief, h.without != "the wait after a restore", 0
-	restored.restart()
-	h.add(restored, level)
-
-	// The old seat's validator stops once its successor's bucket is full. The two share one budget.
-	successor, level := s, uint64(0)
-	successor.behind = true
-	switch h.without {
-	case "waiting for a successor's bucket":
-		level = h.bucket.Capacity - h.bucket.Token
-	case "a newcomer's veto on closed epochs":
-		successor.newcomer = s.pending
-	case "a resigned seat's veto":
-		if h.robbed(&s, h.bucket.Capacity) { // The adversary lets the resignation in, and keeps the new stake out.
-			h.failure = "the other seats can settle a lie"
-		}
-	}
-	successor.restart()
-	h.add(successor, level)
 }
 
 func (h *honest) tick(s state, spent uint64, lost, heard bool) {
@@ -259,8 +248,9 @@ func (h *honest) tick(s state, spent uint64, lost, heard bool) {
 			s.sent.left--
 		}
 	}
+	lost = lost || s.key != owner || s.changing
 	if counted || h.idleTicksCount {
-		if s.lost = s.lost << 1 & (1<<h.span - 1); lost || s.key != owner || s.changing {
+		if s.lost = s.lost << 1 & (1<<h.span - 1); lost {
 			s.lost |= 1
 		}
 		if bits.OnesCount32(s.lost) > int(h.budget) {
@@ -273,6 +263,9 @@ func (h *honest) tick(s state, spent uint64, lost, heard bool) {
 	for i := range s.pending {
 		e := &s.epochs[i]
 		e.age, e.entry = min(e.age+1, h.period()), max(e.entry-1, 0)
+		if heard && !lost && i >= s.voted && e.owed != excused {
+			e.owed = min(e.owed+1, h.tooLong())
+		}
 	}
 	if s.hasLoneLie() {
 		s.lieAge = min(s.lieAge+1, int8(h.bucket.ShortGrace))
@@ -286,6 +279,9 @@ func (h *honest) tick(s state, spent uint64, lost, heard bool) {
 	case contested && h.without == "refilling in a dispute", !counted && h.without == "refilling when idle":
 	default:
 		spent = h.bucket.AfterTick(spent, h.late(&s, spent), counted, spared && h.without != "sparing ticks with rivals")
+	}
+	if counted && h.bucket.Tokens(spent) == 0 && !s.wary {
+		h.failure = "the seat's absence grows, so it can lapse"
 	}
 	h.add(s, spent)
 }
