@@ -99,7 +99,7 @@ func (h *honest) amend(s state) {
 	}
 	level := uint64(0)
 	if h.without == "filling at an amendment" {
-		level = h.bucket.Capacity - h.bucket.Token // The seat had spent this much of a larger bucket.
+		level = h.bucket.Capacity // The seat had spent this much of a larger bucket.
 	}
 	s.pending, s.behind, s.spared = 1, false, 0
 	h.add(s, level)

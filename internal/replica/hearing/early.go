@@ -1,6 +1,7 @@
 package hearing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -15,6 +16,8 @@ import (
 //
 // Nothing is promised of these early pages. They are not flooded or reported, and no clock waits for them,
 // since liars can give each replica other votes. If none comes, the next call lists them, and they are paid a block later.
+//
+// Passing costs a seat nothing, so the leader asks those that have most recently proved a page, early or not.
 
 const (
 	earlyProvers = 3  // So many seats are asked for each page.
@@ -77,6 +80,7 @@ func (h *Hearer) askEarly(seats []*Seat) {
 	}
 	l.early = earlyPages{h.call.CallID, epoch, end, map[uint32]chain.PayPage{}}
 	h.Random.Shuffle(len(provers), func(i, j int) { provers[i], provers[j] = provers[j], provers[i] })
+	slices.SortStableFunc(provers, func(a, b *Seat) int { return cmp.Compare(b.provedIn, a.provedIn) })
 	shares := slices.Collect(slices.Chunk(votes.NextPages, earlyShare))
 	for i, s := range provers[:min(len(provers), earlyProvers*len(shares))] {
 		s.turn.early = shares[i%len(shares)]
@@ -94,14 +98,14 @@ func (h *Hearer) putEarly(t *turn) {
 }
 
 // takeEarly keeps a page that is right. A wrong one is no fault, since the seat may have heard of a restore since it voted.
-func (h *Hearer) takeEarly(name chain.Name, answer []byte) {
+func (h *Hearer) takeEarly(s *Seat, name chain.Name, answer []byte) {
 	if h.lead == nil || name.Node.Epoch != h.lead.early.epoch {
 		return
 	}
 	r := wire.NewReader(answer)
 	page, ok := chain.ReadMove(r).(chain.PayPage)
 	if e := h.lead.early; ok && r.Done() == nil && chain.NameOf(page) == name && trace.SealWithPage(page.Number, page.Page, &page.Path) == e.end {
-		e.proved[page.Number] = page
+		e.proved[page.Number], s.provedIn = page, h.round.number
 	}
 }
 

@@ -36,6 +36,7 @@ type Seat struct {
 	namedUntil time.Duration // Reports name it as connected until then.
 	endorsedIn int           // An endorsement of one of its lines was last checked in this round.
 	votedIn    int           // The same goes for a vote.
+	provedIn   int           // It last proved a page in this round.
 }
 
 // Line is one playing connection.

@@ -269,7 +269,7 @@ func (h *Hearer) Answer(l *Line, answer []byte) error {
 	}
 	if q.early {
 		t.earlyOwing--
-		h.takeEarly(q.Move, answer)
+		h.takeEarly(l.seat, q.Move, answer)
 		return nil
 	}
 	t.passed = t.passed || len(answer) == 0 && !h.moot(q.Move)
@@ -294,6 +294,9 @@ func (h *Hearer) takeAnswer(s *Seat, q asked, answer []byte) error {
 	move := chain.ReadMove(r)
 	if r.Done() != nil || chain.NameOf(move) != q.Move || !h.Valid(h.call.Index, move) {
 		return fmt.Errorf("%w to %v", ErrWrong, q.Question)
+	}
+	if q.Move.Kind == chain.KindPayPage {
+		s.provedIn = h.round.number
 	}
 	h.admit(slot, s.Owner, move, 0)
 	return nil
