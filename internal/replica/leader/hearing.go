@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -15,19 +14,15 @@ import (
 
 // Run builds blocks until ctx ends or the replica stops leading. No block waits for a round.
 func (l *Leader) Run(ctx context.Context) error {
-	var gate repairGate
-	var recalling sync.WaitGroup
-	defer recalling.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var wait repairWait
-	l.Applied.Look(func(rules *ledger.Ledger) { wait = repairWaitOf(rules) })
-	recalling.Go(func() { l.recall(ctx, &gate, wait) })
-
 	last := l.lastBlock()
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
-	guardPool(l.pool, &gate, l.Room.Surplus)
+	l.pool.TurnAway(func(rules *ledger.Ledger, e chain.Entry) chain.Reason {
+		if l.Room.Surplus(rules, e) {
+			return chain.Busy
+		}
+		return refuseEarlyTopUp(rules, e)
+	})
 	l.pool.WithholdData(l.WithholdsData)
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
@@ -40,10 +35,7 @@ func (l *Leader) Run(ctx context.Context) error {
 			continue
 		}
 		cannotLeave := refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()}
-		l.Applied.Look(func(rules *ledger.Ledger) {
-			gate.look(rules)
-			cannotLeave = refusalsBefore(rules, &gate, cannotLeave)
-		})
+		l.Applied.Look(func(rules *ledger.Ledger) { cannotLeave = refusalsBefore(rules, cannotLeave) })
 		lane, now, refused := term.Cut(), time.Now(), false
 		lane.Tick = lane.Tick && schedule.mayTick(now)
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(schedule.next()), 0).Seconds())

@@ -27,17 +27,16 @@ func (l *Leader) hold(d *ledger.Draft, refused refusals) {
 
 // refusals are what keeps users from leaving in one block of a notice.
 type refusals struct {
-	calls, withdrawals bool // The replicas' disks have no room for them, or only the kept place is left.
+	calls, withdrawals bool // The replicas' disks have no room for them.
 	largeCalls         bool // The open epoch or the guard has none.
 }
 
 // refusalsBefore adds what the ledger shows before a block to the disks' refusals. Once a notice has run out there are none, since
 // users have had all of it. A pause would then only keep the terms from the next close, and an epoch is fullest when it closes.
-func refusalsBefore(l *ledger.Ledger, gate *repairGate, disks refusals) refusals {
+func refusalsBefore(l *ledger.Ledger, disks refusals) refusals {
 	if l.Amended().NoticeLeft == 0 {
 		return refusals{}
 	}
-	disks.withdrawals = disks.withdrawals || l.Shortfall() == 0 && gate.keepsPlaceFrom(l, chain.Withdraw{}) // The rules take the kept place for room.
 	disks.largeCalls = !pool.RoomForCalls(l)
 	return disks
 }
@@ -70,4 +69,12 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 
 func keepsHoldings(next *chain.Terms) bool {
 	return next.KeepScratch && guest.CallsMoveMoney(next.Guest)
+}
+
+// refuseEarlyTopUp keeps a top-up from the guest that a repair is to replace. From edition 5 the rules do so themselves.
+func refuseEarlyTopUp(l *ledger.Ledger, e chain.Entry) chain.Reason {
+	if pay, ok := e.Move.(chain.Pay); ok && pay.To == chain.Escrow && l.RepairIsPending() {
+		return chain.RepairDue
+	}
+	return chain.OK
 }

@@ -54,7 +54,7 @@ func newHeldUnder(t *testing.T, c chain.Constants, first []byte, contract uint32
 
 func (h held) block(m chain.Move) {
 	h.t.Helper()
-	refused := refusalsBefore(h.Ledger, new(repairGate), refusals{})
+	refused := refusalsBefore(h.Ledger, refusals{})
 	d := h.Draft(0)
 	reason := d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m})
 	if action, due := holdFor(h.Ledger, false, refused); due && reason == chain.OK {
@@ -196,7 +196,6 @@ func (h held) screenData() chain.Reason { return h.screenDataUnder(storedguest.S
 // screenDataUnder is the answer of a leader's pool to a call with data.
 func (h held) screenDataUnder(stated storedguest.Statements) chain.Reason {
 	users := pool.New[int]()
-	guardPool(users, new(repairGate), func(*ledger.Ledger, chain.Entry) bool { return false })
 	users.WithholdData((&storedguest.Gate{Statements: stated, Log: slog.New(slog.DiscardHandler)}).Withholds)
 	call := chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}
 	if reason := users.Add(h.Ledger, call, 0); reason != chain.OK {
@@ -240,31 +239,6 @@ func TestNoOldEditionStartsAnApplicationOnAnothersScratch(t *testing.T) { // bug
 	}
 }
 
-func TestNoMessageReachesAGuestWhoseRepairIsShutOut(t *testing.T) { // bug 2214
-	h := newHeld(t, guesttest.Minting())
-	var gate repairGate
-	h.overdraw()
-	for range 40 * h.Constants().PipelineTicks {
-		h.block(transfer)
-	}
-	for h.announce(guest.ELF(), func(*chain.Terms) {}); h.Amended().NoticeLeft > 0; h.block(pay) {
-		if gate.look(h.Ledger); gate.check(h.Ledger, transfer) != chain.OK {
-			t.Fatal("a transfer is barred during the notice")
-		}
-	}
-	for i, m := range []chain.Move{pay, chain.Pay{To: chain.Escrow, Amount: 5}} {
-		h.block(m)
-		var nextLeaders repairGate
-		want := []chain.Reason{chain.EscrowShort, chain.Busy}[i]
-		if nextLeaders.look(h.Ledger); nextLeaders.check(h.Ledger, transfer) != want { // bug 2445
-			t.Errorf("with a shortfall of %d, a new leader answers %v", h.Shortfall(), nextLeaders.check(h.Ledger, transfer))
-		}
-		if gate.look(h.Ledger); gate.check(h.Ledger, transfer) != want || gate.check(h.Ledger, pay) != chain.OK { // bug 2444
-			t.Errorf("with a shortfall of %d, a transfer gets %v, and a payment %v", h.Shortfall(), gate.check(h.Ledger, transfer), gate.check(h.Ledger, pay))
-		}
-	}
-}
-
 func TestANoticeThatEndsAnApplicationStandsWhileCallsHaveNoRoom(t *testing.T) { // bug 2300
 	for _, keep := range []bool{false, true} {
 		h := newHeld(t, guesttest.Minting())
@@ -303,7 +277,7 @@ func TestASoldOutEpochEnactsTermsWhoseNoticeHasRunOut(t *testing.T) { // bug 244
 	for h.announce(nil, func(t *chain.Terms) { t.Constants.MoveFee++ }); h.Amended().NoticeLeft > 0; {
 		h.block(pay)
 	}
-	if _, due := holdFor(h.Ledger, false, refusalsBefore(h.Ledger, new(repairGate), refusals{calls: true, withdrawals: true})); due {
+	if _, due := holdFor(h.Ledger, false, refusalsBefore(h.Ledger, refusals{calls: true, withdrawals: true})); due {
 		t.Error("full disks take back a notice that users have had")
 	}
 	for h.OpenEpoch() == 1 {
@@ -323,89 +297,6 @@ func TestANoticeStandsWhileThePoolKeepsTheLastStepsForWithdrawals(t *testing.T) 
 	h.announce(guest.ELF(), func(*chain.Terms) {})
 	if h.block(pay); h.Amended().NoticeLeft != c.UnbondBlocks {
 		t.Errorf("amendments stand at %+v", h.Amended())
-	}
-}
-
-func TestWithdrawalsInAShortfallLeaveRoomForTheRepair(t *testing.T) { // bug 2441
-	withdrawal := chain.Withdraw{To: replicatest.Account(2), Amount: 1}
-	for _, c := range []struct {
-		chain.Constants
-		contract uint32
-		kept     uint64
-	}{
-		{hourly(), abi.RefundContract, 1},
-		{hourly(), abi.FirstContract, 1 + hourly().BlockReserve()/abi.BasicAllowance}, // A deposit needs that much (bug 2622).
-		{chain.Continuous.Fill(hourly()), abi.FirstContract, 1},
-	} {
-		h := newHeldUnder(t, c.Constants, guesttest.Minting(), c.contract)
-		var gate repairGate
-		offer := func() chain.Reason {
-			gate.look(h.Ledger)
-			reason := gate.check(h.Ledger, withdrawal)
-			if reason == chain.OK {
-				h.block(withdrawal)
-			} else {
-				h.block(pay)
-			}
-			return reason
-		}
-		for h.overdraw(); offer() == chain.OK; {
-		}
-		if left, _ := h.Room(); left != c.kept {
-			t.Fatalf("withdrawals are refused with room for %d", left)
-		}
-		h.announceNextVersion()
-		for range notice + 1 {
-			_ = offer() // Only an empty epoch takes it.
-		}
-		if h.Amended().NoticeLeft > 0 || c.Continuous() && h.PendingTerms() != nil {
-			t.Errorf("continuous %v: amendments stand at %+v", c.Continuous(), h.Amended())
-		}
-	}
-}
-
-func (h held) announceNextVersion() {
-	h.announce(swap(h.t), func(t *chain.Terms) { t.Constants.Rules, t.KeepScratch = chain.ProgressRules, true })
-}
-
-func TestTheKeptPlaceClosesAnEmptyEpochForTheRepair(t *testing.T) { // bug 2441
-	h := newHeldOf(t, chain.Continuous.Fill(hourly()), guesttest.Minting())
-	var gate repairGate
-	flood := func() {
-		gate.look(h.Ledger)
-		d := h.Draft(0)
-		for m := (chain.Withdraw{To: replicatest.Account(2), Amount: 1}); gate.check(h.Ledger, m) == chain.OK; m.Amount++ {
-			if d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m}) != chain.OK {
-				break
-			}
-		}
-		must(t, h.Apply(d.BuildAndUndo()))
-	}
-	h.overdraw()
-	for range 10 * notice {
-		flood()
-	}
-	if open, _ := h.Epoch(h.OpenEpoch()); open.Messages > 0 {
-		t.Fatal("the open epoch is not empty")
-	}
-	h.announceNextVersion()
-	for range notice + 1 {
-		flood()
-	}
-	if h.PendingTerms() != nil {
-		t.Errorf("amendments stand at %+v", h.Amended())
-	}
-}
-
-func TestARepairsNoticeRunsThoughTheRoomWasGoneBeforeALeaderKeptAny(t *testing.T) {
-	bug, h := known.Bug(t, 2441), newHeldOf(t, hourly(), guesttest.Minting())
-	h.overdraw()
-	for left, _ := h.Room(); left > 0; left, _ = h.Room() {
-		h.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1})
-	}
-	h.announceNextVersion()
-	if h.block(pay); h.Amended().NoticeLeft == notice {
-		bug.Errorf("the notice stands still")
 	}
 }
 
@@ -482,24 +373,5 @@ func TestAGuestOfEdition5GoesByItsTermsAlone(t *testing.T) {
 func TestNoGuestThatAnEarlierReleaseInstalledTakesDataForACall(t *testing.T) {
 	if bug := known.Bug(t, 2101); givenData(t, serving(t, "m->seed >> 32 == 0x12345678"), true).screenData() == chain.OK {
 		bug.Errorf("one that does so only for a seed that no trial has gets data")
-	}
-}
-
-func TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow(t *testing.T) { // bug 2441
-	h, withdrawal := newHeldOf(t, chain.Continuous.Fill(hourly()), guesttest.Minting()), chain.Withdraw{To: replicatest.Account(2), Amount: 1}
-	var gate repairGate
-	h.overdraw()
-	for gate.look(h.Ledger); gate.check(h.Ledger, withdrawal) == chain.OK; gate.look(h.Ledger) {
-		h.block(withdrawal)
-	}
-	h.announceNextVersion()
-	h.block(chain.Pay{To: chain.Escrow, Amount: 5})
-	for leader, g := range map[string]*repairGate{"the same": &gate, "a new": {}} {
-		if h.offer(g, withdrawal) != chain.Busy {
-			t.Errorf("%s leader gives out the last place", leader)
-		}
-		if !refusalsBefore(h.Ledger, g, refusals{}).withdrawals {
-			t.Errorf("%s leader lets a notice run with no shortfall and no room", leader)
-		}
 	}
 }

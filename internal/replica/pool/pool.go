@@ -18,7 +18,6 @@ import (
 type Pool[T any] struct {
 	last     func(*ledger.Draft)                            // See EndWith.
 	turnAway func(*ledger.Ledger, chain.Entry) chain.Reason // It may be nil.
-	defers   func(*ledger.Ledger, chain.Move) bool          // Likewise.
 	pages    pageQueue[T]
 	amending amendingSlot[T]
 	users    *userLane[T]
@@ -89,9 +88,6 @@ func (p *Pool[T]) EndWith(last func(*ledger.Draft)) { p.last = last }
 // TurnAway has the blocks to come refuse each user's move for which a function gives a reason. The ledger shows it the block so far.
 func (p *Pool[T]) TurnAway(check func(*ledger.Ledger, chain.Entry) chain.Reason) { p.turnAway = check }
 
-// Defer has the blocks to come treat each user's move that a function picks as one for which they have no room.
-func (p *Pool[T]) Defer(picks func(*ledger.Ledger, chain.Move) bool) { p.defers = picks }
-
 // Build drafts the next block, leaving l unchanged. seats puts the seats' moves in first. The moves that it answers
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
@@ -102,7 +98,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
 	answers = append(answers, p.amending.fill(d, l.Height()+1)...)
-	answers = append(answers, p.users.fill(l, d, p.turnAway, p.defers)...)
+	answers = append(answers, p.users.fill(l, d, p.turnAway)...)
 	if p.last != nil {
 		p.last(d)
 	}

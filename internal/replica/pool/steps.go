@@ -66,13 +66,3 @@ func (m *userMove[T]) needsCommonSteps() uint64 {
 	}
 	return m.steps
 }
-
-// awaitsCover reports whether there is a shortfall that only a deposit can cover.
-func awaitsCover(l *ledger.Ledger) bool { return !l.TakesTopUps() && l.Shortfall() > 0 }
-
-// IsOnlyCover reports whether a deposit covers the whole shortfall of a chain that takes no top-up. Smaller ones could use up its room.
-// No withdrawal is paid without it, so it may have the steps that the pool keeps for them.
-func IsOnlyCover(l *ledger.Ledger, m chain.Move) bool {
-	deposit, ok := m.(chain.Deposit)
-	return ok && awaitsCover(l) && deposit.Amount >= l.Shortfall()
-}

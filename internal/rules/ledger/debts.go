@@ -104,16 +104,17 @@ func checkSolvent(v view, move chain.Move) chain.Reason {
 // That is so from a repair's announcement until every epoch before its first is paid.
 func (l *Ledger) repairUnderWay() bool {
 	now := l.inForce()
-	return l.KeepsDebts() && (l.repairIsPending() || l.PaidEpoch()+1 < now.Since && now.terms.Repairs(l.TermsOf(now.Since-1)))
+	return l.KeepsDebts() && (l.RepairIsPending() || l.PaidEpoch()+1 < now.Since && now.terms.Repairs(l.TermsOf(now.Since-1)))
 }
 
-func (l *Ledger) repairIsPending() bool {
+// RepairIsPending reports whether the pending terms are a repair.
+func (l *Ledger) RepairIsPending() bool {
 	return l.pending != nil && l.pending.terms.Repairs(l.Terms())
 }
 
 // debtsHoldTerms reports whether the pending terms must wait, since users cannot be paid and so cannot leave.
 // A repair does not, or a thief could keep the guest that is to be replaced for ever.
-func (l *Ledger) debtsHoldTerms() bool { return l.InDebt() && !l.repairIsPending() }
+func (l *Ledger) debtsHoldTerms() bool { return l.InDebt() && !l.RepairIsPending() }
 
 // settleDebts follows a block's entries.
 func (d *Draft) settleDebts() {

@@ -64,6 +64,9 @@ func (w *world) checkEpochs(b *chain.Block) {
 			if number > 1 && want.Number > 0 && w.epochs[number-2].PaidAt == 0 {
 				want.unpaid = nil // Its pages wait their turn.
 			}
+			if l.KeepsDebts() {
+				want.waiting = nil // No page waits for the escrow.
+			}
 			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.payable(b.Outcome.Escrow-w.depositedAfter(number))) {
 				w.t.Fatalf("after block %d the ledger has\n%+v, and the blocks tell\n%+v", b.Height, got, want)
 			}
@@ -103,8 +106,8 @@ func (e *toldEpoch) refunds(m chain.PayPage) (sum uint64) {
 }
 
 // tellPage notes that a page is paid, or else that it waits for the escrow.
-func (e *toldEpoch) tellPage(m chain.PayPage, o *chain.Outcome) {
-	refunded := m.Number >= chain.FirstDepositPage && (e.refunds(m) == 0 || len(o.Refunds) > 0)
+func (e *toldEpoch) tellPage(m chain.PayPage, o *chain.Outcome, keepsDebts bool) {
+	refunded := m.Number >= chain.FirstDepositPage && (e.refunds(m) == 0 || len(o.Refunds) > 0 || keepsDebts)
 	if refunded || slices.ContainsFunc(o.Payouts, func(p chain.Payout) bool { return p.Epoch == m.Epoch && p.Number/abi.PageRecords == m.Number }) {
 		e.unpaid = slices.DeleteFunc(e.unpaid, func(number uint32) bool { return number == m.Number })
 		e.waiting = slices.DeleteFunc(e.waiting, func(page chain.PayPage) bool { return page.Number == m.Number })
@@ -191,7 +194,7 @@ func (w *world) tell(b *chain.Block) {
 	}
 	for _, entry := range b.Entries { // A page can follow its epoch's settlement in one block.
 		if m, ok := entry.Move.(chain.PayPage); ok {
-			epoch(m.Epoch).tellPage(m, &o)
+			epoch(m.Epoch).tellPage(m, &o, w.KeepsDebts())
 		}
 	}
 	for i := range w.epochs[:b.Recorded] {

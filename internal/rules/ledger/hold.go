@@ -42,39 +42,3 @@ func (l *Ledger) RoomForCalls() (places, steps uint64) {
 	r := roomFor(l, usage{}, abi.Call)
 	return r.places, r.steps
 }
-
-// TakesTopUps reports whether a payment can go into the escrow. Where none can, only a deposit covers a shortfall. No rule reads it.
-func (l *Ledger) TakesTopUps() bool { return isTopUp(l, chain.Pay{To: chain.Escrow}) }
-
-// WouldStopNotice reports whether the block after a draft would have no room for a withdrawal, if the draft took
-// one more move that has messages. No rule reads it.
-func (l *Ledger) WouldStopNotice(m chain.Move) bool {
-	next := blockAfter{Ledger: l, messages: chain.Slots(m), steps: chain.Steps(m)}
-	if m.Kind() == chain.KindCall && l.constants.Kernel() { // A Block message may go before it.
-		next.messages, next.steps = next.messages+1, next.steps+abi.BasicAllowance
-	}
-	return !roomToWithdraw(next)
-}
-
-// blockAfter shows roomFor the ledger one block later, with some more messages in the open epoch.
-type blockAfter struct {
-	*Ledger
-	messages, steps uint64
-}
-
-func (b blockAfter) Height() uint64 { return b.Ledger.Height() + 1 }
-
-func (b blockAfter) UsedSteps() uint64 { return b.Ledger.UsedSteps() + b.steps }
-
-func (b blockAfter) Epoch(number uint64) (Epoch, bool) {
-	e, kept := b.Ledger.Epoch(number)
-	if number == b.OpenEpoch() {
-		e.Messages += uint32(b.messages)
-	}
-	return e, kept
-}
-
-func (b blockAfter) unrecorded() load {
-	now, size := b.Ledger.unrecorded(), max(chain.PackedSize(abi.Withdraw), chain.PackedSize(abi.Transfer))
-	return load{now.bytes + b.messages*size, now.steps + b.steps}
-}

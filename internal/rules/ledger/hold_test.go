@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 func (w *world) hold(action chain.HoldAction) chain.Entry {
@@ -176,9 +175,23 @@ func TestTrafficInAShortfallLeavesACloseForTheRepair(t *testing.T) {
 	}
 }
 
-func TestAnOlderEditionLeavesACloseForTheRepair(t *testing.T) {
-	if bug := known.Bug(t, 2214); repairedUnderTraffic(t, chain.StreamRules).PendingTerms() != nil {
-		bug.Errorf("the broken guest stays")
+// Bug 2214. Edition 2 keeps no close for a repair, and traffic has taken the last.
+func TestAnOlderEditionLeavesACloseForARepairThatKeepsDebts(t *testing.T) {
+	w := repairedUnderTraffic(t, chain.StreamRules)
+	if w.PendingTerms() == nil {
+		t.Fatal("the test needs a chain that has stalled")
+	}
+	repair := w.proposal(func(t *chain.Terms) {
+		withImage(t, []byte{1})
+		t.Constants.Rules = chain.KnownRules
+		t.Constants = t.Constants.WithVotes()
+	})
+	w.expect(chain.OK, stranger, w.amendment(repair, authority))
+	w.expect(chain.OK, stranger, chain.Piece{Data: []byte{1}})
+	_, thiefs := outbox(1, accepted(1, 3*funds+10))
+	w.expect(chain.OK, honest, thiefs)
+	if w.until(func(o *chain.Outcome) bool { return o.Amended.Pending == chain.Hash{} }); w.Lacking() != 10 {
+		t.Errorf("the escrow lacks %d, and amendments stand at %+v", w.Lacking(), w.Amended())
 	}
 }
 

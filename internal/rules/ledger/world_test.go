@@ -59,6 +59,7 @@ type world struct {
 
 	noRecords bool // otherwise each state is recorded as soon as it may be
 	noTicks   bool
+	onBlock   func(*chain.Block) // It may be nil.
 }
 
 type frozenAs struct {
@@ -166,7 +167,9 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	if got := w.money(); got != supply {
 		w.t.Fatalf("after block %d there is %d in all, not %d", b.Height, got, supply)
 	}
-	w.checkEpochs(b)
+	if w.checkEpochs(b); w.onBlock != nil {
+		w.onBlock(b)
+	}
 	return b, reasons
 }
 

@@ -1,0 +1,152 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
+)
+
+// flooded is a ledger whose escrow is short, with a pool that a thief keeps full, and a validator.
+type flooded struct {
+	held
+	users *pool.Pool[bool] // A ticket says whether its move is the thief's.
+	flood func(held) chain.Move
+	theft chain.PayPage
+	salt  uint64
+}
+
+// next makes a block as a leader does, and returns the answer to an honest move. One that is left waiting counts as busy.
+func (f *flooded) next(honest chain.Move) chain.Reason {
+	add := func(m chain.Move, thiefs bool) chain.Reason {
+		f.salt++
+		return f.users.Add(f.Ledger, chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: f.Height() + 50, Salt: f.salt, Move: m}, thiefs)
+	}
+	for range 40 {
+		add(f.flood(f.held), true)
+	}
+	answer := add(honest, false)
+	refused := refusalsBefore(f.Ledger, refusals{})
+	f.users.Record(f.TargetEpoch())
+	f.users.EndWith(func(d *ledger.Draft) {
+		if action, due := holdFor(f.Ledger, false, refused); due {
+			d.Lead(chain.Hold{Height: f.Height() + 1, Action: action})
+		}
+	})
+	b, answers := f.users.Build(f.Ledger, 0, f.validate)
+	if must(f.t, f.Apply(b)); answer != chain.OK {
+		return answer
+	}
+	for _, a := range answers {
+		if !a.Ticket {
+			return a.Receipt.Reason
+		}
+	}
+	return chain.Busy
+}
+
+// validate claims that each epoch after the theft has answered nothing, and proves every page that is due.
+func (f *flooded) validate(d *ledger.Draft) {
+	play := func(m chain.Move) {
+		d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: f.Height() + 1, Move: m})
+	}
+	blank := chain.PayPage{Epoch: f.PaidEpoch() + 1, Page: new(chain.Page)}
+	for i := range blank.Path {
+		blank.Path[i] = merkle.Zero(trace.PageHeight + i)
+	}
+	if g := f.Game(); g != nil && len(g.Claims()) == 0 {
+		play(overlay.BlankClaim(f.Played(), g.Epoch(), trace.SealWithPage(0, blank.Page, &blank.Path)))
+	}
+	for _, number := range f.UnpaidPages(blank.Epoch) {
+		if blank.Number = number; blank.Epoch == 1 {
+			play(f.theft)
+		} else {
+			play(blank)
+		}
+	}
+}
+
+func (f *flooded) until(what string, done func() bool) {
+	f.t.Helper()
+	for range 600 {
+		if done() {
+			return
+		}
+		f.next(pay)
+	}
+	f.t.Fatalf("%s has not come by block %d; epoch %d is paid, the escrow lacks %d, and amendments stand at %+v", what, f.Height(), f.PaidEpoch(), f.Lacking(), f.Amended())
+}
+
+// A chain of an older edition is flooded until nothing more fits, and only then is its repair announced.
+func TestNoFloodStallsARepairOrKeepsOutTheCover(t *testing.T) { // bugs 2214, 2441, 2520, 2521, 2622 and 2892
+	floods := map[string]func(held) chain.Move{
+		"withdrawals": func(held) chain.Move { return chain.Withdraw{To: replicatest.Account(2), Amount: 1} },
+		"transfers":   func(held) chain.Move { return transfer },
+		"deposits":    func(held) chain.Move { return chain.Deposit{To: replicatest.Account(2), Amount: 1} },
+		"calls":       func(h held) chain.Move { return chain.Call{Allowance: uint32(h.Constants().EpochSteps() / 40)} },
+	}
+	kinds := map[string]chain.Constants{"hourly": hourly(), "bounded": params.ForAnyGuest(hourly(), params.UsualHardware())}
+	for kind, c := range kinds {
+		for name, flood := range floods {
+			for _, rules := range []uint64{chain.ClearingRules, chain.KnownRules} {
+				t.Run(fmt.Sprintf("%s, %s, rules %d", kind, name, rules), func(t *testing.T) {
+					c.Rules = rules
+					repairUnderFlood(t, c, flood)
+				})
+			}
+		}
+	}
+}
+
+func repairUnderFlood(t *testing.T, c chain.Constants, flood func(held) chain.Move) {
+	const lacking = 100_000 // This is more than the flood deposits.
+	f := &flooded{held: newHeldUnder(t, c, guesttest.Minting(), abi.FirstContract), users: pool.New[bool](), flood: flood}
+	f.users.TurnAway(refuseEarlyTopUp)
+	owed := f.Totals().Escrow + lacking
+	f.theft = f.confirmPayout(owed)
+	before := f.AccountAt(2).Balance
+	for range 2 * c.EpochBlocks {
+		f.next(chain.Stake{Amount: 1})
+	}
+	f.announce(swap(t), func(t *chain.Terms) { t.Constants.Rules = chain.KnownRules })
+	topUp := chain.Pay{To: chain.Escrow, Amount: lacking}
+	if got := f.next(topUp); got != chain.RepairDue {
+		t.Fatalf("a top-up during the notice is answered %v", got)
+	}
+	f.until("the repair", func() bool {
+		if !f.hasMessages() {
+			f.next(transfer)
+		}
+		return f.PendingTerms() == nil
+	})
+	f.until("the last payout of the broken guest", func() bool { return f.PaidEpoch()+1 >= f.Amended().InForce.Since })
+	if got := f.next(topUp); got != chain.OK || f.InDebt() || f.AccountAt(2).Balance < before+owed {
+		t.Errorf("the top-up is answered %v, and the escrow then lacks %d", got, f.Lacking())
+	}
+}
+
+func (f *flooded) hasMessages() bool {
+	open, _ := f.Epoch(f.OpenEpoch())
+	return open.Messages > 0
+}
+
+func TestNoMessageToABrokenGuestCanFollowAnEarlyTopUp(t *testing.T) { // bug 2520
+	h := newHeldUnder(t, hourly(), guesttest.Minting(), abi.RefundContract)
+	topUp := chain.Entry{Move: chain.Pay{To: chain.Escrow, Amount: 5}}
+	if h.overdraw(); refuseEarlyTopUp(h.Ledger, topUp) != chain.OK {
+		t.Error("a top-up is refused with no repair")
+	}
+	h.announce(swap(t), func(t *chain.Terms) { t.Constants.Rules, t.KeepScratch = chain.ProgressRules, true })
+	if got := refuseEarlyTopUp(h.Ledger, topUp); got != chain.RepairDue || refuseEarlyTopUp(h.Ledger, chain.Entry{Move: pay}) != chain.OK {
+		t.Errorf("during the notice of a repair of an older edition, a top-up is answered %v", got)
+	}
+}
