@@ -196,6 +196,7 @@ func (h held) screenData() chain.Reason { return h.screenDataUnder(storedguest.S
 // screenDataUnder is the answer of a leader's pool to a call with data.
 func (h held) screenDataUnder(stated storedguest.Statements) chain.Reason {
 	users := pool.New[int]()
+	users.TurnAway(refuseEarlyTopUp)
 	users.WithholdData((&storedguest.Gate{Statements: stated, Log: slog.New(slog.DiscardHandler)}).Withholds)
 	call := chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}
 	if reason := users.Add(h.Ledger, call, 0); reason != chain.OK {

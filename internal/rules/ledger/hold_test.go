@@ -190,7 +190,8 @@ func TestAnOlderEditionLeavesACloseForARepairThatKeepsDebts(t *testing.T) {
 	w.expect(chain.OK, stranger, chain.Piece{Data: []byte{1}})
 	_, thiefs := outbox(1, accepted(1, 3*funds+10))
 	w.expect(chain.OK, honest, thiefs)
-	if w.until(func(o *chain.Outcome) bool { return o.Amended.Pending == chain.Hash{} }); w.Lacking() != 10 {
+	w.until(func(o *chain.Outcome) bool { return o.Amended.NoticeLeft == 0 })
+	if w.closeOne(); w.PendingTerms() != nil || w.Lacking() != 10 {
 		t.Errorf("the escrow lacks %d, and amendments stand at %+v", w.Lacking(), w.Amended())
 	}
 }
