@@ -29,8 +29,10 @@ type Config struct {
 	HeldByMajority func() uint64
 	Room           *room.Guard
 	WithholdsData  func(*ledger.Ledger) bool // See package storedguest.
-	Metrics        Metrics
-	Log            *slog.Logger
+	// Now gives the time of a block under the kernel, whose applications see it; see package clock.
+	Now     func(context.Context) time.Time
+	Metrics Metrics
+	Log     *slog.Logger
 }
 
 // Metrics are updated for each block.
@@ -139,12 +141,16 @@ func (l *Leader) admit(p *Pending) {
 
 // commitBlock returns once the block is applied. Its answers leave meanwhile, as soon as a majority has it on disk.
 func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) error {
+	stamp := start
+	if l.Applied.HasKernel() {
+		stamp = l.Now(ctx)
+	}
 	l.Applied.Lock()
 	l.pool.Record(l.HeldByMajority())
 	rules := l.Applied.Ledger
 	ration := l.Room.Ration(rules.Height()+1, rules.Period(), rules.Constants().EpochBlocks)
 	l.pool.SetRation(ration)
-	b, answers := l.pool.Build(rules, start.UnixMilli(), placeLane)
+	b, answers := l.pool.Build(rules, stamp.UnixMilli(), placeLane)
 	l.Room.Spend(b.Height, ration, l.pool.RationLeft())
 	l.Applied.Unlock()
 	data := l.pool.Rates().Prefix(applied.Proposal(b))
