@@ -2175,7 +2175,16 @@ type Seat struct {
 	// With vote_ticks, the tokens that its bucket lacks. Each late tick takes one. At window - vote_ticks it has no veto.
 	SpentTokens uint64 `protobuf:"varint,40,opt,name=spent_tokens,json=spentTokens,proto3" json:"spent_tokens,omitempty"`
 	// With vote_ticks, the newest epoch on which it has a vote that counts.
-	VotedEpoch    uint64 `protobuf:"varint,41,opt,name=voted_epoch,json=votedEpoch,proto3" json:"voted_epoch,omitempty"`
+	VotedEpoch uint64 `protobuf:"varint,41,opt,name=voted_epoch,json=votedEpoch,proto3" json:"voted_epoch,omitempty"`
+	// With vote_ticks, it is new and has yet to catch up. Its bucket is empty until then, and is then filled at once.
+	Joining bool `protobuf:"varint,42,opt,name=joining,proto3" json:"joining,omitempty"`
+	// With vote_ticks, the ticks since the close of the epoch after that one, counted up to vote_ticks.
+	OwedTicks uint64 `protobuf:"varint,45,opt,name=owed_ticks,json=owedTicks,proto3" json:"owed_ticks,omitempty"`
+	// With vote_ticks, the whole tokens in its bucket, and those in a full one.
+	Tokens     uint64 `protobuf:"varint,46,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	FullTokens uint64 `protobuf:"varint,47,opt,name=full_tokens,json=fullTokens,proto3" json:"full_tokens,omitempty"`
+	// With fewer tokens than this, it could lose its veto while within its budgets.
+	SafeTokens    uint64 `protobuf:"varint,48,opt,name=safe_tokens,json=safeTokens,proto3" json:"safe_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2276,6 +2285,41 @@ func (x *Seat) GetSpentTokens() uint64 {
 func (x *Seat) GetVotedEpoch() uint64 {
 	if x != nil {
 		return x.VotedEpoch
+	}
+	return 0
+}
+
+func (x *Seat) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
+}
+
+func (x *Seat) GetOwedTicks() uint64 {
+	if x != nil {
+		return x.OwedTicks
+	}
+	return 0
+}
+
+func (x *Seat) GetTokens() uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return 0
+}
+
+func (x *Seat) GetFullTokens() uint64 {
+	if x != nil {
+		return x.FullTokens
+	}
+	return 0
+}
+
+func (x *Seat) GetSafeTokens() uint64 {
+	if x != nil {
+		return x.SafeTokens
 	}
 	return 0
 }
@@ -6312,7 +6356,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\x12\x1a\n" +
 	"\bexposure\x18\x06 \x01(\x04R\bexposure\x12\x1c\n" +
 	"\tunbonding\x18\a \x01(\x04R\tunbonding\x12#\n" +
-	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\x98\x02\n" +
+	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\xab\x03\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -6325,7 +6369,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\bresigned\x18\b \x01(\bR\bresigned\x12!\n" +
 	"\fspent_tokens\x18( \x01(\x04R\vspentTokens\x12\x1f\n" +
 	"\vvoted_epoch\x18) \x01(\x04R\n" +
-	"votedEpoch\"F\n" +
+	"votedEpoch\x12\x18\n" +
+	"\ajoining\x18* \x01(\bR\ajoining\x12\x1d\n" +
+	"\n" +
+	"owed_ticks\x18- \x01(\x04R\towedTicks\x12\x16\n" +
+	"\x06tokens\x18. \x01(\x04R\x06tokens\x12\x1f\n" +
+	"\vfull_tokens\x18/ \x01(\x04R\n" +
+	"fullTokens\x12\x1f\n" +
+	"\vsafe_tokens\x180 \x01(\x04R\n" +
+	"safeTokens\"F\n" +
 	"\x12ApplicationRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x18\n" +
 	"\x06number\x18\x02 \x01(\rH\x00R\x06numberB\x04\n" +

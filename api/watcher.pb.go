@@ -111,7 +111,9 @@ type WatcherStatus struct {
 	// The build that it runs, as `kestrel --version` prints it.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// The chain was founded as a trial, and is only for play money.
-	Trial         bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
+	Trial bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
+	// Only a validator sets this.
+	Validator     *ValidatorStatus `protobuf:"bytes,70,opt,name=validator,proto3" json:"validator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,93 @@ func (x *WatcherStatus) GetTrial() bool {
 	return false
 }
 
+func (x *WatcherStatus) GetValidator() *ValidatorStatus {
+	if x != nil {
+		return x.Validator
+	}
+	return nil
+}
+
+type ValidatorStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A number that it drew at its start, which tells it from its twin.
+	Process uint64 `protobuf:"varint,1,opt,name=process,proto3" json:"process,omitempty"`
+	// The playing key that a replica has last admitted, or else the one that it started with.
+	PlayingKey string `protobuf:"bytes,2,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
+	// Another key that it holds, and will play with once the owner names it.
+	NextKey string `protobuf:"bytes,3,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// The replicas with which it has a sound connection, and all that it calls.
+	Paths         uint32 `protobuf:"varint,4,opt,name=paths,proto3" json:"paths,omitempty"`
+	Replicas      uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidatorStatus) Reset() {
+	*x = ValidatorStatus{}
+	mi := &file_watcher_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidatorStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidatorStatus) ProtoMessage() {}
+
+func (x *ValidatorStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidatorStatus.ProtoReflect.Descriptor instead.
+func (*ValidatorStatus) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ValidatorStatus) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *ValidatorStatus) GetPlayingKey() string {
+	if x != nil {
+		return x.PlayingKey
+	}
+	return ""
+}
+
+func (x *ValidatorStatus) GetNextKey() string {
+	if x != nil {
+		return x.NextKey
+	}
+	return ""
+}
+
+func (x *ValidatorStatus) GetPaths() uint32 {
+	if x != nil {
+		return x.Paths
+	}
+	return 0
+}
+
+func (x *ValidatorStatus) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 type BalanceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The account's index, which the ledger's Account gives for a key.
@@ -321,7 +410,7 @@ type BalanceRequest struct {
 
 func (x *BalanceRequest) Reset() {
 	*x = BalanceRequest{}
-	mi := &file_watcher_proto_msgTypes[2]
+	mi := &file_watcher_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +422,7 @@ func (x *BalanceRequest) String() string {
 func (*BalanceRequest) ProtoMessage() {}
 
 func (x *BalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[2]
+	mi := &file_watcher_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +435,7 @@ func (x *BalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceRequest.ProtoReflect.Descriptor instead.
 func (*BalanceRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{2}
+	return file_watcher_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BalanceRequest) GetAccount() uint32 {
@@ -383,7 +472,7 @@ type BalanceResponse struct {
 
 func (x *BalanceResponse) Reset() {
 	*x = BalanceResponse{}
-	mi := &file_watcher_proto_msgTypes[3]
+	mi := &file_watcher_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +484,7 @@ func (x *BalanceResponse) String() string {
 func (*BalanceResponse) ProtoMessage() {}
 
 func (x *BalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[3]
+	mi := &file_watcher_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +497,7 @@ func (x *BalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceResponse.ProtoReflect.Descriptor instead.
 func (*BalanceResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{3}
+	return file_watcher_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BalanceResponse) GetBalance() uint64 {
@@ -444,7 +533,7 @@ type UnconfirmedBalance struct {
 
 func (x *UnconfirmedBalance) Reset() {
 	*x = UnconfirmedBalance{}
-	mi := &file_watcher_proto_msgTypes[4]
+	mi := &file_watcher_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +545,7 @@ func (x *UnconfirmedBalance) String() string {
 func (*UnconfirmedBalance) ProtoMessage() {}
 
 func (x *UnconfirmedBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[4]
+	mi := &file_watcher_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +558,7 @@ func (x *UnconfirmedBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedBalance.ProtoReflect.Descriptor instead.
 func (*UnconfirmedBalance) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{4}
+	return file_watcher_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnconfirmedBalance) GetBalance() uint64 {
@@ -496,7 +585,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_watcher_proto_msgTypes[5]
+	mi := &file_watcher_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +597,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[5]
+	mi := &file_watcher_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +610,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{5}
+	return file_watcher_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PageRequest) GetEpoch() uint64 {
@@ -549,7 +638,7 @@ type PageResponse struct {
 
 func (x *PageResponse) Reset() {
 	*x = PageResponse{}
-	mi := &file_watcher_proto_msgTypes[6]
+	mi := &file_watcher_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +650,7 @@ func (x *PageResponse) String() string {
 func (*PageResponse) ProtoMessage() {}
 
 func (x *PageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[6]
+	mi := &file_watcher_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +663,7 @@ func (x *PageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResponse.ProtoReflect.Descriptor instead.
 func (*PageResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{6}
+	return file_watcher_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PageResponse) GetPage() []byte {
@@ -604,7 +693,7 @@ type ResultResponse struct {
 
 func (x *ResultResponse) Reset() {
 	*x = ResultResponse{}
-	mi := &file_watcher_proto_msgTypes[7]
+	mi := &file_watcher_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +705,7 @@ func (x *ResultResponse) String() string {
 func (*ResultResponse) ProtoMessage() {}
 
 func (x *ResultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[7]
+	mi := &file_watcher_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +718,7 @@ func (x *ResultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultResponse.ProtoReflect.Descriptor instead.
 func (*ResultResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{7}
+	return file_watcher_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResultResponse) GetVerdict() *VerdictResponse {
@@ -670,7 +759,7 @@ type CallReport struct {
 
 func (x *CallReport) Reset() {
 	*x = CallReport{}
-	mi := &file_watcher_proto_msgTypes[8]
+	mi := &file_watcher_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +771,7 @@ func (x *CallReport) String() string {
 func (*CallReport) ProtoMessage() {}
 
 func (x *CallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[8]
+	mi := &file_watcher_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +784,7 @@ func (x *CallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
 func (*CallReport) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{8}
+	return file_watcher_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CallReport) GetFuel() uint64 {
@@ -747,7 +836,7 @@ type TryRequest struct {
 
 func (x *TryRequest) Reset() {
 	*x = TryRequest{}
-	mi := &file_watcher_proto_msgTypes[9]
+	mi := &file_watcher_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +848,7 @@ func (x *TryRequest) String() string {
 func (*TryRequest) ProtoMessage() {}
 
 func (x *TryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[9]
+	mi := &file_watcher_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +861,7 @@ func (x *TryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryRequest.ProtoReflect.Descriptor instead.
 func (*TryRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{9}
+	return file_watcher_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TryRequest) GetChain() string {
@@ -847,7 +936,7 @@ type TryResponse struct {
 
 func (x *TryResponse) Reset() {
 	*x = TryResponse{}
-	mi := &file_watcher_proto_msgTypes[10]
+	mi := &file_watcher_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +948,7 @@ func (x *TryResponse) String() string {
 func (*TryResponse) ProtoMessage() {}
 
 func (x *TryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[10]
+	mi := &file_watcher_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +961,7 @@ func (x *TryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryResponse.ProtoReflect.Descriptor instead.
 func (*TryResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{10}
+	return file_watcher_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TryResponse) GetHeight() uint64 {
@@ -957,7 +1046,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_watcher_proto_msgTypes[11]
+	mi := &file_watcher_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1058,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[11]
+	mi := &file_watcher_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1071,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{11}
+	return file_watcher_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Payment) GetAccount() uint32 {
@@ -1022,7 +1111,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_watcher_proto_msgTypes[12]
+	mi := &file_watcher_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1123,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[12]
+	mi := &file_watcher_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1136,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{12}
+	return file_watcher_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetChain() string {
@@ -1091,7 +1180,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_watcher_proto_msgTypes[13]
+	mi := &file_watcher_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1192,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[13]
+	mi := &file_watcher_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1205,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{13}
+	return file_watcher_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -1153,7 +1242,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xab\x05\n" +
+	"\x14WatcherStatusRequest\"\xe6\x05\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -1180,7 +1269,15 @@ const file_watcher_proto_rawDesc = "" +
 	"\x05doubt\x18\" \x01(\tR\x05doubt\x12(\n" +
 	"\x10vouches_for_kept\x18# \x01(\bR\x0evouchesForKept\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x14\n" +
-	"\x05trial\x18< \x01(\bR\x05trialJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
+	"\x05trial\x18< \x01(\bR\x05trial\x129\n" +
+	"\tvalidator\x18F \x01(\v2\x1b.kestrel.v1.ValidatorStatusR\tvalidatorJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"\x99\x01\n" +
+	"\x0fValidatorStatus\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x1f\n" +
+	"\vplaying_key\x18\x02 \x01(\tR\n" +
+	"playingKey\x12\x19\n" +
+	"\bnext_key\x18\x03 \x01(\tR\anextKey\x12\x14\n" +
+	"\x05paths\x18\x04 \x01(\rR\x05paths\x12\x1a\n" +
+	"\breplicas\x18\x05 \x01(\rR\breplicas\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12 \n" +
@@ -1267,56 +1364,58 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
-	(*BalanceRequest)(nil),       // 2: kestrel.v1.BalanceRequest
-	(*BalanceResponse)(nil),      // 3: kestrel.v1.BalanceResponse
-	(*UnconfirmedBalance)(nil),   // 4: kestrel.v1.UnconfirmedBalance
-	(*PageRequest)(nil),          // 5: kestrel.v1.PageRequest
-	(*PageResponse)(nil),         // 6: kestrel.v1.PageResponse
-	(*ResultResponse)(nil),       // 7: kestrel.v1.ResultResponse
-	(*CallReport)(nil),           // 8: kestrel.v1.CallReport
-	(*TryRequest)(nil),           // 9: kestrel.v1.TryRequest
-	(*TryResponse)(nil),          // 10: kestrel.v1.TryResponse
-	(*Payment)(nil),              // 11: kestrel.v1.Payment
-	(*ReadRequest)(nil),          // 12: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 13: kestrel.v1.ReadResponse
-	(*VerdictResponse)(nil),      // 14: kestrel.v1.VerdictResponse
-	(*AppEvent)(nil),             // 15: kestrel.v1.AppEvent
-	(*MessageID)(nil),            // 16: kestrel.v1.MessageID
-	(*FeedRequest)(nil),          // 17: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),         // 18: kestrel.v1.FeedResponse
+	(*ValidatorStatus)(nil),      // 2: kestrel.v1.ValidatorStatus
+	(*BalanceRequest)(nil),       // 3: kestrel.v1.BalanceRequest
+	(*BalanceResponse)(nil),      // 4: kestrel.v1.BalanceResponse
+	(*UnconfirmedBalance)(nil),   // 5: kestrel.v1.UnconfirmedBalance
+	(*PageRequest)(nil),          // 6: kestrel.v1.PageRequest
+	(*PageResponse)(nil),         // 7: kestrel.v1.PageResponse
+	(*ResultResponse)(nil),       // 8: kestrel.v1.ResultResponse
+	(*CallReport)(nil),           // 9: kestrel.v1.CallReport
+	(*TryRequest)(nil),           // 10: kestrel.v1.TryRequest
+	(*TryResponse)(nil),          // 11: kestrel.v1.TryResponse
+	(*Payment)(nil),              // 12: kestrel.v1.Payment
+	(*ReadRequest)(nil),          // 13: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 14: kestrel.v1.ReadResponse
+	(*VerdictResponse)(nil),      // 15: kestrel.v1.VerdictResponse
+	(*AppEvent)(nil),             // 16: kestrel.v1.AppEvent
+	(*MessageID)(nil),            // 17: kestrel.v1.MessageID
+	(*FeedRequest)(nil),          // 18: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),         // 19: kestrel.v1.FeedResponse
 }
 var file_watcher_proto_depIdxs = []int32{
-	4,  // 0: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
-	14, // 1: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
-	8,  // 2: kestrel.v1.ResultResponse.report:type_name -> kestrel.v1.CallReport
-	15, // 3: kestrel.v1.CallReport.events:type_name -> kestrel.v1.AppEvent
-	8,  // 4: kestrel.v1.TryResponse.report:type_name -> kestrel.v1.CallReport
-	11, // 5: kestrel.v1.TryResponse.payments:type_name -> kestrel.v1.Payment
-	0,  // 6: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
-	2,  // 7: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
-	16, // 8: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
-	17, // 9: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
-	5,  // 10: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
-	16, // 11: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
-	12, // 12: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
-	9,  // 13: kestrel.v1.Watcher.Try:input_type -> kestrel.v1.TryRequest
-	1,  // 14: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
-	3,  // 15: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	14, // 16: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
-	18, // 17: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
-	6,  // 18: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
-	7,  // 19: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
-	13, // 20: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
-	10, // 21: kestrel.v1.Watcher.Try:output_type -> kestrel.v1.TryResponse
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	2,  // 0: kestrel.v1.WatcherStatus.validator:type_name -> kestrel.v1.ValidatorStatus
+	5,  // 1: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
+	15, // 2: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
+	9,  // 3: kestrel.v1.ResultResponse.report:type_name -> kestrel.v1.CallReport
+	16, // 4: kestrel.v1.CallReport.events:type_name -> kestrel.v1.AppEvent
+	9,  // 5: kestrel.v1.TryResponse.report:type_name -> kestrel.v1.CallReport
+	12, // 6: kestrel.v1.TryResponse.payments:type_name -> kestrel.v1.Payment
+	0,  // 7: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
+	3,  // 8: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
+	17, // 9: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
+	18, // 10: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
+	6,  // 11: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
+	17, // 12: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
+	13, // 13: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
+	10, // 14: kestrel.v1.Watcher.Try:input_type -> kestrel.v1.TryRequest
+	1,  // 15: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
+	4,  // 16: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
+	15, // 17: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
+	19, // 18: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
+	7,  // 19: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
+	8,  // 20: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
+	14, // 21: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
+	11, // 22: kestrel.v1.Watcher.Try:output_type -> kestrel.v1.TryResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_watcher_proto_init() }
@@ -1331,7 +1430,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,15 +49,69 @@ groups:
             A game has been open for 30 s, and this validator is not defending the true claim, or no validator answers. Scrape a replica too,
             so that it fires even if the validator has not seen the close. Start another validator now, and then read /readyz.
 
+      # These name a validator's seat for a week after it last answered, or until it is no longer scraped.
+      - record: kestrel:validator
+        expr: last_over_time(kestrel_validator_seated[7d]) == 1 and on (job, instance) up
+      - record: kestrel:own_seat
+        expr: max by (owner) (kestrel:validator)
+      - record: kestrel:seat_ready_validators
+        expr: count by (owner) (kestrel:validator and on (job, instance) kestrel_validator_ready == 1) or kestrel:own_seat * 0
+
+      # The validators and the replicas tell the same, so either will do. Only the replicas still do when the validators are dead.
+      - record: kestrel:seat_owed_ticks
+        expr: >-
+          max by (owner) (kestrel_validator_owed_ticks * on (job, instance) group_left (owner) kestrel:validator)
+          or min by (owner) (kestrel_ledger_seat_owed_ticks) and kestrel:own_seat
+      - record: kestrel:seat_spare_tokens
+        expr: >-
+          min by (owner) ((kestrel_validator_tokens - kestrel_validator_safe_tokens) * on (job, instance) group_left (owner) kestrel:validator)
+          or max by (owner) (kestrel_ledger_seat_tokens - on (job, instance) group_left kestrel_ledger_bucket_safe_tokens) and kestrel:own_seat
+
+      - alert: SeatHasNoValidator
+        expr: kestrel:seat_ready_validators == 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: No validator of the seat {{ $labels.owner }} is ready. Withdrawals wait for it, and it defends nothing.
+          description: >-
+            Start one, or read its /readyz. See docs/runbook/late-seat.md.
+
+      - alert: SeatHasOneValidator
+        expr: kestrel:seat_ready_validators == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Only one validator of the seat {{ $labels.owner }} is ready, so its next fault will hold up every withdrawal.
+          description: >-
+            Start its twin, and scrape both. See docs/runbook/validators.md.
+
+      # A vote takes two ticks. These are 20 s, so the page comes within a minute, and before the seat has spent a token.
+      - alert: SeatDelaysWithdrawals
+        expr: kestrel:seat_owed_ticks >= 10
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: The seat {{ $labels.owner }} has owed a vote for {{ $value }} ticks, and withdrawals wait for it until its bucket is empty.
+          description: >-
+            Its validators are down, slow or stuck, or have another end than the others. See docs/runbook/late-seat.md.
+
+      - alert: BucketBelowBudgets
+        expr: kestrel:seat_spare_tokens < 0
+        labels: {severity: page}
+        annotations:
+          summary: The bucket of the seat {{ $labels.owner }} no longer covers its budgets, so it could be outvoted.
+          description: >-
+            Get it voting on time, and restart no validator of it without a twin until the bucket has refilled. See docs/runbook/late-seat.md.
+
       # A seat is dormant after 300 ticks, and the others can then confirm anything at once.
       - alert: SeatSilent
         expr: kestrel_validator_silent_ticks >= 120
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has heard no replica for its whole absence budget, so its seat may soon be dormant. Start another validator now."
+          summary: "{{ $labels.instance }} has been late, or has heard no replica, for its whole absence budget, so its seat may soon lose its veto. Start another validator now."
           description: >-
-            On a continuous chain, the validator has heard no replica for 120 blocks. After dormant_ticks no agreement waits for its seat.
-            Restore its paths, or start another validator with the same key elsewhere. One connection wakes the seat. If the ledger itself is
+            On a continuous chain, the seat has been late with its vote for 120 ticks, or the validator has heard no replica for so many blocks.
+            Restore its paths, or start another validator with the same key elsewhere. If the ledger itself is
             stalled, no tick passes.
 
       - alert: NoTrustedSeatAwake

@@ -361,3 +361,68 @@ tests:
         exp_samples:
           - {labels: '{alertname="ProbesLost", instance="walled"}', value: 1}
           - {labels: '{alertname="ProbesLost", instance="distant"}', value: 1}
+
+  - name: a seat whose validators both die pages within a minute, and again when the replicas show its bucket too low
+    interval: 10s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="a"}', values: 1x6 0x30}
+      - {series: 'up{job="kestrel-validator", instance="b"}', values: 1x6 0x30}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="a", owner="ours"}', values: 1x6 stale}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="b", owner="ours"}', values: 1x6 stale}
+      - {series: 'kestrel_validator_ready{job="kestrel-validator", instance="a"}', values: 1x6 stale}
+      - {series: 'kestrel_validator_ready{job="kestrel-validator", instance="b"}', values: 1x6 stale}
+      - {series: 'kestrel_ledger_bucket_safe_tokens{job="kestrel", instance="r"}', values: 260x36}
+      - {series: 'kestrel_ledger_seat_owed_ticks{job="kestrel", instance="r", owner="ours"}', values: 0x6 5+5x5 30x24}
+      - {series: 'kestrel_ledger_seat_tokens{job="kestrel", instance="r", owner="ours"}', values: 270x12 265-5x23}
+      - {series: 'kestrel_ledger_seat_owed_ticks{job="kestrel", instance="r", owner="theirs"}', values: 30x36}
+      - {series: 'kestrel_ledger_seat_tokens{job="kestrel", instance="r", owner="theirs"}', values: 0x36}
+    promql_expr_test:
+      - expr: count by (alertname, owner) (ALERTS{owner!=""})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname, owner) (ALERTS{alertstate="firing", owner!=""})
+        eval_time: 1m40s
+        exp_samples:
+          - {labels: '{alertname="SeatHasNoValidator", owner="ours"}', value: 1}
+          - {labels: '{alertname="SeatDelaysWithdrawals", owner="ours"}', value: 1}
+      - expr: count by (owner) (ALERTS{alertstate="firing", alertname="BucketBelowBudgets"})
+        eval_time: 2m30s
+        exp_samples:
+          - {labels: '{owner="ours"}', value: 1}
+
+  - name: a validator that is ready and does not vote pages though no replica is scraped, and gets a ticket for having no twin
+    interval: 10s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="a"}', values: 1x70}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="a", owner="ours"}', values: 1x70}
+      - {series: 'kestrel_validator_ready{job="kestrel-validator", instance="a"}', values: 1x70}
+      - {series: 'kestrel_validator_safe_tokens{job="kestrel-validator", instance="a"}', values: 260x70}
+      - {series: 'kestrel_validator_owed_ticks{job="kestrel-validator", instance="a"}', values: 0+5x6 30x64}
+      - {series: 'kestrel_validator_tokens{job="kestrel-validator", instance="a"}', values: 270x6 265-5x53 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40s
+        exp_samples:
+          - {labels: '{alertname="SeatDelaysWithdrawals"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="SeatDelaysWithdrawals"}', value: 1}
+          - {labels: '{alertname="BucketBelowBudgets"}', value: 1}
+          - {labels: '{alertname="SeatHasOneValidator"}', value: 1}
+
+  - name: a twin's restart raises nothing about its seat, and neither does a seat that has left
+    interval: 10s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="a"}', values: 1x70}
+      - {series: 'up{job="kestrel-validator", instance="b"}', values: 1x6 0x6 1x57}
+      - {series: 'up{job="kestrel-validator", instance="c"}', values: 1x6 0x63}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="a", owner="ours"}', values: 1x70}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="b", owner="ours"}', values: 1x6 stale _x6 1x57}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="c", owner="left"}', values: 0x6 stale}
+      - {series: 'kestrel_validator_ready{job="kestrel-validator", instance="a"}', values: 1x70}
+      - {series: 'kestrel_validator_ready{job="kestrel-validator", instance="b"}', values: 1x6 stale _x6 1x57}
+    promql_expr_test:
+      - expr: count(max_over_time(ALERTS{alertstate="firing", owner!=""}[11m]))
+        eval_time: 11m
+        exp_samples: []

@@ -16,12 +16,13 @@ import (
 type statusCmd struct {
 	Subject subject `arg:"" optional:"" name:"id" help:"The id of any move, or an address, whose withdrawals are listed. Without it, or a flag below, the chain is shown."`
 
-	// Wait, Account and Mine choose only what is shown. They are off so that the plain command answers at once, about its subject or
-	// the chain. Use Wait to follow a move to its end, and the others to list withdrawals. No gain was measured, and no journal entry
+	// Wait, Account, Mine and Seats choose only what is shown. They are off so that the plain command answers at once, about its subject or
+	// the chain. Use Wait to follow a move to its end, and the others for lists. No gain was measured, and no journal entry
 	// covers the choice.
 	Wait    bool       `help:"Follow it to its end: a withdrawal until it is paid or rejected, another message until its epoch is confirmed."`
 	Account *chain.Key `xor:"list" help:"List the withdrawals of this account."`
 	Mine    bool       `xor:"list" help:"List your own withdrawals."`
+	Seats   bool       `env:"-" xor:"list" help:"List the seats, with how late each votes and what is left of its bucket."`
 
 	// Reference is empty by default because most moves are looked up by their id. See journal/payment-names.md.
 	Reference reference `env:"-" xor:"list" placeholder:"TEXT" help:"Show your own payment that has this reference."`
@@ -53,6 +54,11 @@ func (c *statusCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wall
 			return errors.New("--wait follows one move; give its id, or --reference")
 		}
 		c.Wait = false // KESTREL_WAIT is meant for other commands.
+	}
+	if c.Seats && c.Subject != "" {
+		return errors.New("--seats takes no id or address beside it")
+	} else if c.Seats {
+		return w.Seats(ctx)
 	}
 	if c.Subject == "" && c.Account == nil && !c.Mine && c.Reference == "" {
 		return w.Chain(ctx, providers...)

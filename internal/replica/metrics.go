@@ -79,7 +79,10 @@ func (m *metrics) refused(reason chain.Reason) {
 
 // scrape shows how the replica stands.
 func (r *Replica) scrape(s *scrape.Readings) {
-	r.applied.Look(func(l *ledger.Ledger) { scrapeLedger(s, l) })
+	r.applied.Look(func(l *ledger.Ledger) {
+		scrapeLedger(s, l)
+		scrapeEachSeat(s, l, r.seats.Validators())
+	})
 	scrapeConsensus(s, r.member.Status())
 	scrapeDisk(s, r.disk())
 	s.Flag("references_blocked", "Whether lost blocks keep it from taking any move with a new reference.", r.references.Blocked())

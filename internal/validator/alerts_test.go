@@ -59,7 +59,7 @@ func TestAlertsAndTheDashboardReadMetricsThatExist(t *testing.T) {
 				w.Errorf("%s reads none of a validator's metrics", file)
 			}
 			for _, name := range names {
-				if !strings.Contains(metrics, "\n"+name+" ") {
+				if !strings.Contains(metrics, "\n"+name+" ") && !strings.Contains(metrics, "\n"+name+"{") {
 					w.Errorf("%s reads %s, and there is no such metric", file, name)
 				}
 			}

@@ -27,7 +27,8 @@ type outlook struct {
 func (v *Validator) look() outlook {
 	news, _ := v.seat.News()
 	held, _ := v.held.Get()
-	return outlook{news, held, time.Now(), v.options.Seat.Seat(), v.playing}
+	playing, _ := v.seat.Keys()
+	return outlook{news, held, time.Now(), v.options.Seat.Seat(), playing}
 }
 
 // fresh allows for three heads to be lost, and on a chain with quick blocks for a busy machine too.
@@ -168,13 +169,22 @@ func (o outlook) defending() bool {
 	return o.constants != nil && o.constants.Continuous() && o.readiness() == nil
 }
 
-// silentTicks counts the block times since it last heard a head, or else since a start. A seat that is listed as absent
-// is connected to no replica, so nobody can tell it the true count. Before any head it assumes the reference's blocks.
+// silentTicks is the most ticks in a row for which the seat may have been late with a vote, or listed as absent. That is the
+// ledger's last count, and the block times since the last head or else since a start. Before any head it assumes the reference's blocks.
 func (o outlook) silentTicks(started time.Time) uint64 {
 	if o.constants != nil && !o.constants.Continuous() {
 		return 0
 	}
-	return uint64(o.now.Sub(cmp.Or(o.NewestAt, started)) / cmp.Or(o.Newest.BlockTime, time.Duration(chain.Reference().BlockTime)))
+	unheard := o.now.Sub(cmp.Or(o.NewestAt, started)) / cmp.Or(o.Newest.BlockTime, time.Duration(chain.Reference().BlockTime))
+	return uint64(o.timeliness().LateTicks) + uint64(unheard)
+}
+
+// timeliness is the replicas' last word on the seat's votes. It is zero unless the chain has votes, and the seat is the validator's.
+func (o outlook) timeliness() seatwire.Timeliness {
+	if !o.Newest.Settlement.Voting || o.seatless() {
+		return seatwire.Timeliness{}
+	}
+	return o.Timeliness
 }
 
 // stakeShort reports whether the seat's stake is below the bond that is in force, or one that has been announced.
@@ -209,7 +219,8 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		Height: o.Newest.Height, Ready: true, Key: v.options.Seat.Seat().String(), Version: daemon.Version(), Trial: o.Newest.Trial,
 		Agrees: o.alarm == nil && !o.lieAhead() && !o.seatless(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
-		Doubt: "it is a validator, and does not check what the guest does with the money; ask a watcher",
+		Doubt:     "it is a validator, and does not check what the guest does with the money; ask a watcher",
+		Validator: v.describeProcess(),
 	}
 	if a := o.agenda(); o.Newest.Serving {
 		status.ConfirmedEpoch, status.Epoch, status.TrustedEpoch = a.Confirmed, a.Confirmed+1, a.recorded
@@ -240,6 +251,16 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		}
 	}
 	return status
+}
+
+func (v *Validator) describeProcess() *api.ValidatorStatus {
+	playing, next := v.seat.Keys()
+	sound, all := v.seat.Paths()
+	s := &api.ValidatorStatus{Process: v.process, PlayingKey: playing.String(), Paths: uint32(sound), Replicas: uint32(all)}
+	if next != (chain.Key{}) {
+		s.NextKey = next.String()
+	}
+	return s
 }
 
 // Rebuilding says what keeps the validator from being ready for the first time,

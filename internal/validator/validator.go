@@ -20,11 +20,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -52,7 +52,7 @@ type Validator struct {
 	options   Options
 	log       *slog.Logger
 	started   time.Time
-	playing   chain.Key // This is its own.
+	process   uint64 // It is random.
 	seat      *seat.Client
 	downloads *partclient.Downloader
 	cache     *cache.Cache
@@ -74,7 +74,7 @@ type Validator struct {
 // New returns a validator that has yet to run.
 func New(o Options) *Validator {
 	v := &Validator{
-		options: o, log: o.Log, started: time.Now(), playing: chain.KeyOf(o.Seat.Secret),
+		options: o, log: o.Log, started: time.Now(), process: rand.Uint64(),
 		doubts: make(chan *UnprovableError, 1), cores: make(chan struct{}, o.Cores),
 	}
 	v.replays = history.NewCache(v.Cores())

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -9,12 +11,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
 // SetCredentials replaces a replica's credentials. A process that is running keeps the old ones.
@@ -33,6 +38,22 @@ func (d *Daemon) ReplacePlayingKey(secret ed25519.PrivateKey) error {
 		return fmt.Errorf("removing the key of %s: %w", d.Name, err)
 	}
 	return client.WriteKey(path, secret)
+}
+
+// GiveNextKey puts a seat's next playing key beside a running validator's own, and waits until it holds that.
+func (d *Daemon) GiveNextKey(ctx context.Context, secret ed25519.PrivateKey) error {
+	path := filepath.Join(d.dir, validator.NextKeyFile)
+	if err := cmp.Or(os.RemoveAll(path), client.WriteKey(path, secret)); err != nil {
+		return fmt.Errorf("writing the next key of %s: %w", d.Name, err)
+	}
+	status := client.DialWatcher(d.URL())
+	defer status.Close()
+	for wait.For(ctx, 50*time.Millisecond) {
+		if s, _ := status.Status(ctx); s.GetValidator().GetNextKey() == chain.KeyOf(secret).String() {
+			return nil
+		}
+	}
+	return fmt.Errorf("waiting for %s to read its next key: %w", d.Name, ctx.Err())
 }
 
 // Supplant starts a second process on other ports, with the credentials that the replica has

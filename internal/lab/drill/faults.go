@@ -125,6 +125,9 @@ func (in *injector) play(number int) error {
 		}
 	}
 	err = each(victims, func(_ int, v *victim) error {
+		if f.Action == scenario.NextKey {
+			return in.nameNextKey(number, v, struck)
+		}
 		if f.Action.Rekeys() && v.honest {
 			return in.replacePlayingKey(number, v, struck)
 		}

@@ -104,7 +104,9 @@ func (o outage) hinders(leader string) hindrance {
 
 // unsound reports whether a fault may keep a node from its work. Nothing may wait for a log, or for damage to be mended.
 func (o outage) unsound(node string) bool {
-	return o.suffers(node, func(a scenario.Action) bool { return a != scenario.HangLog && a != scenario.Rot })
+	return o.suffers(node, func(a scenario.Action) bool {
+		return a != scenario.HangLog && a != scenario.Rot && a != scenario.NextKey
+	})
 }
 
 // hasMajority reports whether those of some replicas that are sound are most of all.

@@ -131,7 +131,8 @@ var harmWords = map[scenario.Action]string{
 	scenario.Deaf: "unable to hear", scenario.IsolatePeers: "cut off from all but clients", scenario.Wipe: "killed and wiped",
 	scenario.Stale: "killed and given an old disk", scenario.Destroy: "destroyed", scenario.SlowDisk: "on a slow disk",
 	scenario.HangReads: "waiting for every read of its disk", scenario.HangDisk: "waiting for its disk", scenario.HangLog: "waiting for its log",
-	scenario.Rekey: "killed and given a new key", scenario.RekeyLive: "put out by a newcomer with a new key, and wiped",
+	scenario.NextKey: "changing its playing key",
+	scenario.Rekey:   "killed and given a new key", scenario.RekeyLive: "put out by a newcomer with a new key, and wiped",
 	scenario.Starve: "starved of processor time", scenario.Drop: "losing every packet",
 	scenario.Corrupt: "killed, with a bit flipped on its disk,", scenario.Truncate: "killed, with a file cut short,", scenario.Rot: "a bit flips on its disk",
 }

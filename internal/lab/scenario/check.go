@@ -95,6 +95,8 @@ func (s *Scenario) checkFaults(d *document) error {
 			return d.errorf(member(table, "who"), "names nobody")
 		case f.Action.Rekeys() && slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role == Provider || w.Role == Honest && f.Action == RekeyLive }):
 			return d.errorf(member(table, "who"), "must name replicas or, for rekey, honest validators")
+		case f.Action == NextKey && (len(f.Who) > 1 || !f.HitsHonest()):
+			return d.errorf(member(table, "who"), "must name one honest validator for next_key, which its twin gets too")
 		case f.Action == Drop && slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role != Leader && w.Role != Follower }):
 			return d.errorf(member(table, "who"), "must name replicas for drop; cut_off takes any node")
 		case len(f.Calls) > 0 && !f.Action.Hangs():

@@ -81,11 +81,12 @@ const (
 	Rekey     // a replica is wiped, and given a key of the next generation; a validator gets a new playing key
 	RekeyLive // for a replica alone, whose new key is first used while the old process still runs
 	Drop      // the kernel loses every packet to or from a replica
+	NextKey   // the validators of a seat are given its next playing key while they run, and its owner then names that
 )
 
 var actionWords = []string{
 	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
-	"corrupt", "truncate", "rot", "starve", "hang_reads", "hang_disk", "hang_log", "rekey", "rekey_live", "drop",
+	"corrupt", "truncate", "rot", "starve", "hang_reads", "hang_disk", "hang_log", "rekey", "rekey_live", "drop", "next_key",
 }
 
 func (a Action) String() string { return actionWords[a] }

@@ -151,8 +151,9 @@ func describeSeat(l *ledger.Ledger, s ledger.Seat) *api.Seat {
 		SilentTicks: s.Silent, Resigned: s.Resigned,
 	}
 	if l.Played().Voting() {
-		bucket := l.Played().WaitBucket()
-		seat.SpentTokens, seat.VotedEpoch = bucket.Tokens(0)-bucket.Tokens(s.Spent), l.Reaches()(s.Voter)
+		bucket, t := l.Played().WaitBucket(), l.Timeliness()(s)
+		seat.Tokens, seat.FullTokens, seat.SafeTokens, seat.Joining = t.Tokens, bucket.Tokens(0), bucket.SafeTokens(), s.Joining
+		seat.SpentTokens, seat.VotedEpoch, seat.OwedTicks = seat.FullTokens-t.Tokens, t.Voted, t.OwedTicks
 	}
 	return seat
 }

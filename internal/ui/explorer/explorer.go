@@ -40,6 +40,7 @@ type Explorer struct {
 
 	status   memo[*api.StatusResponse]
 	overview memo[document]
+	seats    memo[document]
 
 	newest, older viewing
 	idle          *time.Timer // It empties the viewings.

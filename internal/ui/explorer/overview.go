@@ -15,12 +15,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/ui/voters"
 )
 
 const (
 	recentEpochs      = 6
 	recentWithdrawals = 20
 	recentEvents      = 30
+	troubledSeats     = 6
 )
 
 // apiJSON is a message of the API, in the JSON that the API itself speaks.
@@ -36,16 +38,18 @@ func (m apiJSON) MarshalJSON() ([]byte, error) {
 // overview is how the bridge is. Whatever did not answer is null, since the
 // health of the replicas matters most when the ledger is down.
 type overview struct {
-	Status   apiJSON   `json:"status"`
-	Epochs   []apiJSON `json:"epochs"` // the newest first
-	Bonds    *bonds    `json:"bonds"`
-	Replicas []apiJSON `json:"replicas"`
-	Watcher  apiJSON   `json:"watcher"`
+	Status   apiJSON        `json:"status"`
+	Epochs   []apiJSON      `json:"epochs"` // the newest first
+	Bonds    *bonds         `json:"bonds"`
+	Troubled []voters.Voter `json:"troubled"` // the worst few of the seats that are not on time
+	Replicas []apiJSON      `json:"replicas"`
+	Watcher  apiJSON        `json:"watcher"`
 }
 
 // bonds sums up the seats. Money is in strings, which JavaScript does not round.
 type bonds struct {
 	Seats  int    `json:"seats"`
+	OnTime int    `json:"on_time"`
 	Claims uint64 `json:"claims"`
 	Stake  uint64 `json:"stake,string"`
 	Locked uint64 `json:"locked,string"`
@@ -74,7 +78,10 @@ func (e *Explorer) survey() overview {
 			})
 		}
 		if answer, err := e.Ledger.Seats(ctx); err == nil {
-			o.Bonds = sumSeats(answer.Seats)
+			list := voters.List(answer.Seats)
+			troubled := voters.Troubled(list)
+			o.Bonds, o.Troubled = sumSeats(answer.Seats), troubled[:min(len(troubled), troubledSeats)]
+			o.Bonds.OnTime = len(list) - len(troubled)
 		}
 	}
 	asking.Wait()
@@ -102,8 +109,9 @@ type found struct {
 	Move    apiJSON `json:"move"`
 	Verdict apiJSON `json:"verdict"` // on it, if a watcher serves the page and knows
 
-	Account     apiJSON `json:"account"`
-	Withdrawals apiJSON `json:"withdrawals"` // the account's last
+	Account     apiJSON        `json:"account"`
+	Voters      []voters.Voter `json:"voters"`      // its seat, if it has one that votes
+	Withdrawals apiJSON        `json:"withdrawals"` // the account's last
 	// Verdicts has, by id, what a watcher that serves the page knows of those that are not settled.
 	Verdicts  map[string]apiJSON `json:"verdicts"`
 	Feed      apiJSON            `json:"feed"`       // its last events
@@ -192,6 +200,9 @@ func (e *Explorer) account(ctx context.Context, read func() (*api.AccountRespons
 	}
 	feed, err := e.feed(ctx, key)
 	f := found{Account: apiJSON{answer.Account}, Withdrawals: apiJSON{list}, Feed: apiJSON{feed}, Verdicts: e.verdicts(ctx, list.Withdrawals)}
+	if seat := answer.Account.Seat; seat != nil {
+		f.Voters = voters.List([]*api.Seat{seat})
+	}
 	if status, unknown := e.chainStatus(); unknown == nil && e.Watcher != nil {
 		f.InKestrel = orNull(e.Watcher.NewestBalance(ctx, status.ChainID(), chain.Account(answer.Account.Index)))
 	}

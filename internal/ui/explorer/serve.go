@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/voters"
 )
 
 //go:embed web
@@ -43,6 +44,7 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 
 		"/explorer/nodes":    answer(func(context.Context, url.Values) (document, error) { return encode(e.Wallet) }),
 		"/explorer/overview": answer(e.serveOverview),
+		"/explorer/seats":    answer(e.serveSeats),
 		"/explorer/search":   answer(e.serveSearch),
 		"/explorer/game":     answer(e.serveGame),
 		"/explorer/closeup":  answer(e.serveCloseup),
@@ -61,6 +63,18 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 
 func (e *Explorer) serveOverview(context.Context, url.Values) (document, error) {
 	return e.overview.get(func() (document, error) { return encode(e.survey()) })
+}
+
+func (e *Explorer) serveSeats(context.Context, url.Values) (document, error) {
+	return e.seats.get(func() (document, error) {
+		ctx, cancel := context.WithTimeout(e.ctx, patience)
+		defer cancel()
+		answer, err := e.Ledger.Seats(ctx)
+		if err != nil {
+			return document{}, err
+		}
+		return encode(voters.List(answer.Seats))
+	})
 }
 
 func (e *Explorer) serveSearch(ctx context.Context, query url.Values) (document, error) {

@@ -150,6 +150,9 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	if awaited := s.Forecast.GetAwaited(); len(awaited) > 0 {
 		fmt.Fprintf(&text, "Awaited  payouts cannot take seconds until these seats have signed:\n         %s\n", strings.Join(awaited, "\n         "))
 	}
+	if s.Constants.Chain().Voting() && !w.JSON {
+		text.WriteString(w.troubledSeats(ctx))
+	}
 	if len(w.Watchers)+len(providers) == 0 {
 		text.WriteString("Alarms   only a watcher can tell that a lie has won; name one with --watchers or KESTREL_WATCHERS\n")
 	}

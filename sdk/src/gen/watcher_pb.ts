@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file watcher.proto.
  */
 export const file_watcher: GenFile = /*@__PURE__*/
-  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IscDCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIYChB2b3VjaGVzX2Zvcl9rZXB0GCMgASgIEg8KB3ZlcnNpb24YKCABKAkSDQoFdHJpYWwYPCABKAhKBAgNEA5KBAgPEBBKBAgSEBMiRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCIsCgtQYWdlUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIOCgZudW1iZXIYAiABKA0iKgoMUGFnZVJlc3BvbnNlEgwKBHBhZ2UYASABKAwSDAoEcGF0aBgCIAMoCSJ2Cg5SZXN1bHRSZXNwb25zZRIsCgd2ZXJkaWN0GAEgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USDgoGcmVzdWx0GAIgASgMEiYKBnJlcG9ydBgDIAEoCzIWLmtlc3RyZWwudjEuQ2FsbFJlcG9ydCJbCgpDYWxsUmVwb3J0EgwKBGZ1ZWwYASABKAQSCgoCcGMYAiABKA0SDQoFZmF1bHQYAyABKAkSJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudCJ4CgpUcnlSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEgsKA2FwcBgCIAEoCRIMCgRmcm9tGAMgASgNEg0KBWxpbWl0GAQgASgEEhAKCGFyZ3VtZW50GAUgASgEEgwKBGRhdGEYBiABKAwSEQoJYWxsb3dhbmNlGAcgASgNIvABCgtUcnlSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEAoIYWNjZXB0ZWQYAiABKAgSEQoJcmVqZWN0aW9uGAMgASgJEg4KBnJlc3VsdBgEIAEoDBImCgZyZXBvcnQYBSABKAsyFi5rZXN0cmVsLnYxLkNhbGxSZXBvcnQSEQoJYWxsb3dhbmNlGAYgASgEEg0KBWNlbGxzGAcgASgEEhQKDGNlbGxzX3RvX2J1eRgIIAEoBBIlCghwYXltZW50cxgJIAMoCzITLmtlc3RyZWwudjEuUGF5bWVudBIVCg1tb3JlX3BheW1lbnRzGAogASgIIjoKB1BheW1lbnQSDwoHYWNjb3VudBgBIAEoDRIQCghyZWNlaXZlZBgCIAEoBBIMCgRzZW50GAMgASgEIkkKC1JlYWRSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEg4KBm9mZnNldBgCIAEoDRIOCgZsZW5ndGgYAyABKA0SCwoDYXBwGAQgASgJIk8KDFJlYWRSZXNwb25zZRIMCgRkYXRhGAEgASgMEg4KBmhlaWdodBgCIAEoBBINCgVob2xkcxgDIAEoBBISCgpmcmVlX2NlbGxzGAQgASgEMvkDCgdXYXRjaGVyEkUKBlN0YXR1cxIgLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1c1JlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXMSQgoHQmFsYW5jZRIaLmtlc3RyZWwudjEuQmFsYW5jZVJlcXVlc3QaGy5rZXN0cmVsLnYxLkJhbGFuY2VSZXNwb25zZRI9CgdWZXJkaWN0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2USOwoGUmVzdWx0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGi5rZXN0cmVsLnYxLlJlc3VsdFJlc3BvbnNlEjkKBFJlYWQSFy5rZXN0cmVsLnYxLlJlYWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5SZWFkUmVzcG9uc2USNgoDVHJ5EhYua2VzdHJlbC52MS5UcnlSZXF1ZXN0Ghcua2VzdHJlbC52MS5UcnlSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger]);
+  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IvcDCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIYChB2b3VjaGVzX2Zvcl9rZXB0GCMgASgIEg8KB3ZlcnNpb24YKCABKAkSDQoFdHJpYWwYPCABKAgSLgoJdmFsaWRhdG9yGEYgASgLMhsua2VzdHJlbC52MS5WYWxpZGF0b3JTdGF0dXNKBAgNEA5KBAgPEBBKBAgSEBMiagoPVmFsaWRhdG9yU3RhdHVzEg8KB3Byb2Nlc3MYASABKAQSEwoLcGxheWluZ19rZXkYAiABKAkSEAoIbmV4dF9rZXkYAyABKAkSDQoFcGF0aHMYBCABKA0SEAoIcmVwbGljYXMYBSABKA0iRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCIsCgtQYWdlUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIOCgZudW1iZXIYAiABKA0iKgoMUGFnZVJlc3BvbnNlEgwKBHBhZ2UYASABKAwSDAoEcGF0aBgCIAMoCSJ2Cg5SZXN1bHRSZXNwb25zZRIsCgd2ZXJkaWN0GAEgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USDgoGcmVzdWx0GAIgASgMEiYKBnJlcG9ydBgDIAEoCzIWLmtlc3RyZWwudjEuQ2FsbFJlcG9ydCJbCgpDYWxsUmVwb3J0EgwKBGZ1ZWwYASABKAQSCgoCcGMYAiABKA0SDQoFZmF1bHQYAyABKAkSJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudCJ4CgpUcnlSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEgsKA2FwcBgCIAEoCRIMCgRmcm9tGAMgASgNEg0KBWxpbWl0GAQgASgEEhAKCGFyZ3VtZW50GAUgASgEEgwKBGRhdGEYBiABKAwSEQoJYWxsb3dhbmNlGAcgASgNIvABCgtUcnlSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEAoIYWNjZXB0ZWQYAiABKAgSEQoJcmVqZWN0aW9uGAMgASgJEg4KBnJlc3VsdBgEIAEoDBImCgZyZXBvcnQYBSABKAsyFi5rZXN0cmVsLnYxLkNhbGxSZXBvcnQSEQoJYWxsb3dhbmNlGAYgASgEEg0KBWNlbGxzGAcgASgEEhQKDGNlbGxzX3RvX2J1eRgIIAEoBBIlCghwYXltZW50cxgJIAMoCzITLmtlc3RyZWwudjEuUGF5bWVudBIVCg1tb3JlX3BheW1lbnRzGAogASgIIjoKB1BheW1lbnQSDwoHYWNjb3VudBgBIAEoDRIQCghyZWNlaXZlZBgCIAEoBBIMCgRzZW50GAMgASgEIkkKC1JlYWRSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEg4KBm9mZnNldBgCIAEoDRIOCgZsZW5ndGgYAyABKA0SCwoDYXBwGAQgASgJIk8KDFJlYWRSZXNwb25zZRIMCgRkYXRhGAEgASgMEg4KBmhlaWdodBgCIAEoBBINCgVob2xkcxgDIAEoBBISCgpmcmVlX2NlbGxzGAQgASgEMvkDCgdXYXRjaGVyEkUKBlN0YXR1cxIgLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1c1JlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXMSQgoHQmFsYW5jZRIaLmtlc3RyZWwudjEuQmFsYW5jZVJlcXVlc3QaGy5rZXN0cmVsLnYxLkJhbGFuY2VSZXNwb25zZRI9CgdWZXJkaWN0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2USOwoGUmVzdWx0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGi5rZXN0cmVsLnYxLlJlc3VsdFJlc3BvbnNlEjkKBFJlYWQSFy5rZXN0cmVsLnYxLlJlYWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5SZWFkUmVzcG9uc2USNgoDVHJ5EhYua2VzdHJlbC52MS5UcnlSZXF1ZXN0Ghcua2VzdHJlbC52MS5UcnlSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger]);
 
 /**
  * @generated from message kestrel.v1.WatcherStatusRequest
@@ -196,6 +196,13 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
    * @generated from field: bool trial = 60;
    */
   trial: boolean;
+
+  /**
+   * Only a validator sets this.
+   *
+   * @generated from field: kestrel.v1.ValidatorStatus validator = 70;
+   */
+  validator?: ValidatorStatus | undefined;
 };
 
 /**
@@ -204,6 +211,51 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
  */
 export const WatcherStatusSchema: GenMessage<WatcherStatus> = /*@__PURE__*/
   messageDesc(file_watcher, 1);
+
+/**
+ * @generated from message kestrel.v1.ValidatorStatus
+ */
+export type ValidatorStatus = Message<"kestrel.v1.ValidatorStatus"> & {
+  /**
+   * A number that it drew at its start, which tells it from its twin.
+   *
+   * @generated from field: uint64 process = 1;
+   */
+  process: bigint;
+
+  /**
+   * The playing key that a replica has last admitted, or else the one that it started with.
+   *
+   * @generated from field: string playing_key = 2;
+   */
+  playingKey: string;
+
+  /**
+   * Another key that it holds, and will play with once the owner names it.
+   *
+   * @generated from field: string next_key = 3;
+   */
+  nextKey: string;
+
+  /**
+   * The replicas with which it has a sound connection, and all that it calls.
+   *
+   * @generated from field: uint32 paths = 4;
+   */
+  paths: number;
+
+  /**
+   * @generated from field: uint32 replicas = 5;
+   */
+  replicas: number;
+};
+
+/**
+ * Describes the message kestrel.v1.ValidatorStatus.
+ * Use `create(ValidatorStatusSchema)` to create a new message.
+ */
+export const ValidatorStatusSchema: GenMessage<ValidatorStatus> = /*@__PURE__*/
+  messageDesc(file_watcher, 2);
 
 /**
  * @generated from message kestrel.v1.BalanceRequest
@@ -236,7 +288,7 @@ export type BalanceRequest = Message<"kestrel.v1.BalanceRequest"> & {
  * Use `create(BalanceRequestSchema)` to create a new message.
  */
 export const BalanceRequestSchema: GenMessage<BalanceRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 2);
+  messageDesc(file_watcher, 3);
 
 /**
  * @generated from message kestrel.v1.BalanceResponse
@@ -267,7 +319,7 @@ export type BalanceResponse = Message<"kestrel.v1.BalanceResponse"> & {
  * Use `create(BalanceResponseSchema)` to create a new message.
  */
 export const BalanceResponseSchema: GenMessage<BalanceResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 3);
+  messageDesc(file_watcher, 4);
 
 /**
  * UnconfirmedBalance rests only on this watcher's own execution.
@@ -293,7 +345,7 @@ export type UnconfirmedBalance = Message<"kestrel.v1.UnconfirmedBalance"> & {
  * Use `create(UnconfirmedBalanceSchema)` to create a new message.
  */
 export const UnconfirmedBalanceSchema: GenMessage<UnconfirmedBalance> = /*@__PURE__*/
-  messageDesc(file_watcher, 4);
+  messageDesc(file_watcher, 5);
 
 /**
  * @generated from message kestrel.v1.PageRequest
@@ -315,7 +367,7 @@ export type PageRequest = Message<"kestrel.v1.PageRequest"> & {
  * Use `create(PageRequestSchema)` to create a new message.
  */
 export const PageRequestSchema: GenMessage<PageRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 5);
+  messageDesc(file_watcher, 6);
 
 /**
  * @generated from message kestrel.v1.PageResponse
@@ -339,7 +391,7 @@ export type PageResponse = Message<"kestrel.v1.PageResponse"> & {
  * Use `create(PageResponseSchema)` to create a new message.
  */
 export const PageResponseSchema: GenMessage<PageResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 6);
+  messageDesc(file_watcher, 7);
 
 /**
  * @generated from message kestrel.v1.ResultResponse
@@ -370,7 +422,7 @@ export type ResultResponse = Message<"kestrel.v1.ResultResponse"> & {
  * Use `create(ResultResponseSchema)` to create a new message.
  */
 export const ResultResponseSchema: GenMessage<ResultResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 7);
+  messageDesc(file_watcher, 8);
 
 /**
  * CallReport is what the kernel says of a call.
@@ -412,7 +464,7 @@ export type CallReport = Message<"kestrel.v1.CallReport"> & {
  * Use `create(CallReportSchema)` to create a new message.
  */
 export const CallReportSchema: GenMessage<CallReport> = /*@__PURE__*/
-  messageDesc(file_watcher, 8);
+  messageDesc(file_watcher, 9);
 
 /**
  * @generated from message kestrel.v1.TryRequest
@@ -471,7 +523,7 @@ export type TryRequest = Message<"kestrel.v1.TryRequest"> & {
  * Use `create(TryRequestSchema)` to create a new message.
  */
 export const TryRequestSchema: GenMessage<TryRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 9);
+  messageDesc(file_watcher, 10);
 
 /**
  * @generated from message kestrel.v1.TryResponse
@@ -543,7 +595,7 @@ export type TryResponse = Message<"kestrel.v1.TryResponse"> & {
  * Use `create(TryResponseSchema)` to create a new message.
  */
 export const TryResponseSchema: GenMessage<TryResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 10);
+  messageDesc(file_watcher, 11);
 
 /**
  * @generated from message kestrel.v1.Payment
@@ -572,7 +624,7 @@ export type Payment = Message<"kestrel.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_watcher, 11);
+  messageDesc(file_watcher, 12);
 
 /**
  * @generated from message kestrel.v1.ReadRequest
@@ -612,7 +664,7 @@ export type ReadRequest = Message<"kestrel.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 12);
+  messageDesc(file_watcher, 13);
 
 /**
  * @generated from message kestrel.v1.ReadResponse
@@ -646,7 +698,7 @@ export type ReadResponse = Message<"kestrel.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 13);
+  messageDesc(file_watcher, 14);
 
 /**
  * Watcher is served by every watcher and provider. It knows what the ledger does

@@ -7,6 +7,7 @@ import { epochPage } from './game.js';
 import { homePage } from './home.js';
 import { findPage } from './find.js';
 import { showNotices } from './notices.js';
+import { seatsPage } from './seats.js';
 
 const REFRESH_MS = 1000, ALARMS_MS = 2000;
 const main = document.querySelector('main');
@@ -24,7 +25,7 @@ async function ask(what, parameters = {}) {
 function route() {
   const [path, query] = location.hash.slice(1).split('?');
   const [, name, argument = ''] = path.split('/');
-  const page = name === 'epoch' ? epochPage : name === 'find' ? findPage : homePage;
+  const page = name === 'epoch' ? epochPage : name === 'find' ? findPage : name === 'seats' ? seatsPage : homePage;
   return { path, page, argument, choices: new URLSearchParams(query) };
 }
 

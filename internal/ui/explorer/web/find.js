@@ -2,6 +2,7 @@
 
 import { capital, card, clock, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
 import { delayOf } from './home.js';
+import { seatRows } from './seats.js';
 
 const TONES = { bought: 'good', saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', paid: 'good', rejected: 'bad' };
 const stageOf = w => w.sale ? 'bought' : w.stage.replace('STAGE_', '').toLowerCase();
@@ -129,7 +130,7 @@ function standing(w, verdict) {
   return [`Expected at ${clock(w.expected.time)}${verdict ? '' : ', if the account held that much'}`, stage];
 }
 
-function account({ account, withdrawals: { withdrawals, more, floor }, verdicts, feed, in_kestrel: inKestrel }) {
+function account({ account, withdrawals: { withdrawals, more, floor }, verdicts, feed, voters, in_kestrel: inKestrel }) {
   const unsettled = withdrawals.filter(w => !w.settled && !w.sale);
   const tally = (accepted, one, many) => {
     const n = unsettled.filter(w => verdicts[w.id]?.accepted === accepted).length;
@@ -157,6 +158,7 @@ function account({ account, withdrawals: { withdrawals, more, floor }, verdicts,
         account.seat && ['Playing key', h('span.hex', account.seat.playing_key)],
         account.unbonding > 0 && [`Unbonding until block ${number(account.unbonding_due)}`, dollars(account.unbonding)],
       ]), !inKestrel && h('p.note', 'The ledger does not know balances in Kestrel. The page of a watcher shows them.'))),
+    voters && card('Its seat', seatRows(voters)),
     card('History',
       h('p', feed.events.length ? 'All that has touched the account, newest first.' : 'Nothing has touched it.',
         feed.more ? ` These are the last ${feed.events.length}, and kestrel feed lists the rest.` : feed.floor > 1 && ` The blocks before ${number(feed.floor)} have been pruned.`),

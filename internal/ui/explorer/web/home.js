@@ -1,6 +1,7 @@
 // The front page: how the bridge is, at a glance.
 
 import { capital, card, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
+import { seatsCard } from './seats.js';
 import { timeline } from './timeline.js';
 
 const LISTED = 6;
@@ -10,6 +11,7 @@ export function homePage({ overview, alarms }) {
   return [
     status ? summary(overview, alarms) : lead('The ledger does not answer.', 'It makes blocks while most of its replicas are running and can reach each other.'),
     status && pendingCard(overview),
+    seatsCard(overview),
     status && card('Epochs', h('ul.rows', epochs.slice(0, LISTED).map(epoch => epochRow(epoch, overview, alarms)))),
     h('div.pair', status && money(status, bonds), replicaCard(replicas)),
     watcher && watcherCard(watcher),

@@ -1,0 +1,38 @@
+package voters_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/ui/voters"
+)
+
+func TestSeatsThatCostUsersTimeComeFirst(t *testing.T) {
+	seats := []*api.Seat{
+		{Key: "a", Tokens: 270, VotedEpoch: 9, OwedTicks: 2, Resigned: true},
+		{Key: "b", Tokens: 259, VotedEpoch: 9},
+		{Key: "c", SilentTicks: 400, OwedTicks: 30},
+		{Key: "d", Tokens: 270, VotedEpoch: 8, OwedTicks: 3},
+		{Key: "e", Tokens: 265, VotedEpoch: 7, OwedTicks: 30, SilentTicks: 5},
+	}
+	if list := voters.List(seats); list != nil {
+		t.Errorf("a chain with no votes has %v", list)
+	}
+	for _, s := range seats {
+		s.FullTokens, s.SafeTokens = 270, 260
+	}
+	list := voters.List(seats)
+	var lines []string
+	for _, v := range list {
+		lines = append(lines, v.String())
+	}
+	const want = `e  late       265 of 270 tokens. Its vote has been overdue for 5 ticks. It has voted up to epoch 7.
+d  slow       270 of 270 tokens. It has owed a vote for 3 ticks. It has voted up to epoch 8.
+c  no veto    0 of 270 tokens. Nobody waits for it. No vote of its counts yet.
+b  refilling  259 of 270 tokens. It needs 260 tokens to cover its budgets. It has voted up to epoch 9.
+a  on time    270 of 270 tokens. It has voted up to epoch 9. It is leaving.`
+	if got := strings.Join(lines, "\n"); got != want || len(voters.Troubled(list)) != 4 {
+		t.Errorf("%d are troubled, and the list is:\n%s", len(voters.Troubled(list)), got)
+	}
+}
