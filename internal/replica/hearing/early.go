@@ -30,6 +30,8 @@ type earlyPages struct {
 	epoch  uint64
 	end    chain.StateRoot
 	proved map[uint32]chain.PayPage
+	// provedSince is the earliest round in which a seat must have proved a page, to be asked now.
+	provedSince int
 }
 
 // agreedEnd returns the end of the oldest pending epoch, if the call and the pool show that every elector has voted for it.
@@ -57,33 +59,40 @@ func (h *Hearer) agreedEnd() (end chain.StateRoot, agreed bool) {
 	return end, agreed
 }
 
-// askEarly shares the pages among some seats' turns, once in each call.
+// askEarly shares the pages among some seats' turns. A vote may come through a peer before its seat's backing is here,
+// so later in the call it also asks any seat that has proved a page more recently than all those that it has asked.
 func (h *Hearer) askEarly(seats []*Seat) {
 	l, votes := h.lead, h.call.Votes
-	if l == nil || votes == nil || len(votes.NextPages) == 0 || h.call.Term != l.next.Term || l.early.call == h.call.CallID {
+	if l == nil || votes == nil || len(votes.NextPages) == 0 || h.call.Term != l.next.Term {
 		return
 	}
-	end, agreed := h.agreedEnd()
-	if !agreed {
+	if l.early.call != h.call.CallID {
+		end, agreed := h.agreedEnd()
+		if !agreed {
+			return
+		}
+		l.early = earlyPages{call: h.call.CallID, epoch: votes.Confirmed + 1, end: end, proved: map[uint32]chain.PayPage{}}
+	}
+	e := &l.early
+	if len(e.proved) == len(votes.NextPages) {
 		return
 	}
-	epoch := votes.Confirmed + 1
 	provers := slices.DeleteFunc(slices.Clone(seats), func(s *Seat) bool {
-		if s.turn.round != h.round.number || s.turn.line == nil {
+		if s.turn.round != h.round.number || s.turn.line == nil || s.turn.askedEarly || s.provedIn < e.provedSince {
 			return true
 		}
-		e, _ := s.turn.line.backing.Vote.On(epoch)
-		return e.End != end
+		voted, _ := s.turn.line.backing.Vote.On(e.epoch)
+		return voted.End != e.end
 	})
 	if len(provers) == 0 {
 		return
 	}
-	l.early = earlyPages{h.call.CallID, epoch, end, map[uint32]chain.PayPage{}}
 	h.Random.Shuffle(len(provers), func(i, j int) { provers[i], provers[j] = provers[j], provers[i] })
 	slices.SortStableFunc(provers, func(a, b *Seat) int { return cmp.Compare(b.provedIn, a.provedIn) })
+	e.provedSince = provers[0].provedIn + 1
 	shares := slices.Collect(slices.Chunk(votes.NextPages, earlyShare))
 	for i, s := range provers[:min(len(provers), earlyProvers*len(shares))] {
-		s.turn.early = shares[i%len(shares)]
+		s.turn.early, s.turn.askedEarly = shares[i%len(shares)], true
 	}
 }
 

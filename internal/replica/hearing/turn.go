@@ -48,6 +48,7 @@ type turn struct {
 
 	early      []uint32 // These pages are yet to be asked for; see early.go.
 	earlyOwing int
+	askedEarly bool
 
 	begun  bool // Some question has been asked.
 	late   bool // The clock was already running when it began.
