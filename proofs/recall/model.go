@@ -8,6 +8,7 @@ const (
 	turnTakes   = 19 // A seat on a new connection needs this much of a round.
 	wake        = 2  // A seat looks this often whether to call.
 	knockBy     = 7  // A call's knock has arrived by then: two hails, TCP's handshake and the way there.
+	hailsTake   = 4  // The last of its notices has come by then.
 	backedAfter = 3  // The seat's backing has arrived so long after its knock.
 	// A validator of an older release begins no call for this long after one that hangs.
 	oldCallGap = 100
@@ -44,7 +45,7 @@ type state struct {
 
 	conn      conn
 	left      int8  // It stays admitted or dead for so long.
-	sinceCall int8  // The last call began so long ago.
+	sinceCall int8  // The last call began, or had its last notice, so long ago.
 	calls     uint8 // Bit i is a call that began i steps ago, and has lost nothing.
 }
 
@@ -151,7 +152,7 @@ func (r rules) seat(s state) []state {
 	if s.conn != none || s.sinceCall < gap {
 		return []state{s}
 	}
-	s.sinceCall = 0
+	s.sinceCall = -hailsTake
 	if s.cut > 0 {
 		return []state{s}
 	}

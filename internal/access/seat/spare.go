@@ -15,10 +15,11 @@ import (
 // errLinked ends the calls to a port to which another call has been admitted.
 var errLinked = errors.New("another call has been admitted")
 
-// startSpares returns the ports that need a spare call now. It follows start.
-func (d *dials) startSpares(now time.Time) (ports []int) {
+// startSpares returns the ports that need a spare call now. It follows start, and is told when each port last answered a call.
+func (d *dials) startSpares(now time.Time, answered func(port int) time.Time) (ports []int) {
 	for port := range d.attempts {
-		if a := &d.attempts[port]; !d.linked(port, now) && now.Sub(a.began) >= seatwire.SpareCallGap {
+		a := &d.attempts[port]
+		if !d.linked(port, now) && min(now.Sub(a.began), now.Sub(answered(port))) >= seatwire.SpareCallGap {
 			a.began, ports = now, append(ports, port)
 		}
 	}
@@ -43,15 +44,15 @@ func (c *Client) joinRace(ctx context.Context, port int) race {
 }
 
 // callToPlay makes an ordinary call or a spare one. It fails with errLinked if another is admitted first.
-func (c *Client) callToPlay(ctx context.Context, port int, spare bool) (*seatwire.Conn, error) {
+func (c *Client) callToPlay(ctx context.Context, port int, spare bool) (conn *seatwire.Conn, err error) {
 	race := c.joinRace(ctx, port)
 	ctx, cancel := context.WithTimeout(race.ctx, callPatience)
 	defer cancel()
-	call := c.caller.Call
 	if spare {
-		call = c.caller.CallBeside
+		conn, err = c.caller.CallSpare(ctx, c.config.Ports[port])
+	} else {
+		conn, err = c.caller.Call(ctx, c.config.Ports[port], seatwire.Play)
 	}
-	conn, err := call(ctx, c.config.Ports[port], seatwire.Play)
 	if err == nil {
 		race.end(errLinked)
 	} else if errors.Is(context.Cause(race.ctx), errLinked) {

@@ -24,7 +24,7 @@ const (
 	mostHailed = 8
 )
 
-// hailing is how many hails are sent, and for how many pauses an answer is awaited. Without one the seat calls as a stranger would.
+// hailing is how many hails are sent, and for how many pauses an answer is awaited. After patient ones that get none, the seat calls as a stranger would.
 type hailing struct{ sends, pauses int }
 
 // The brief ones wait for a round trip of a sound path. They cost a replica that is down about as much as the patient ones do.
@@ -55,7 +55,7 @@ func (h *Host) Hailed(datagram []byte) []byte {
 	return append(echo(datagram), reply[HeaderSize:]...)
 }
 
-// hail takes in a replica's notice, and returns the way to call it. It fails only if the notice shows that no call would do.
+// hail takes in a replica's notice, and returns the way to call it. It fails only if none comes, or if the notice shows that no call would do.
 func (c *Caller) hail(ctx context.Context, address string, purpose Purpose, how hailing) (dialer, error) {
 	// A process that is new to the replica needs the first notice to make its request for a lobby, and the second brings the grant.
 	var from net.Addr
@@ -67,7 +67,7 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose, how 
 		copy(hail, k.encode())
 		body, sender, answered := exchange(ctx, address, hail, how)
 		if !answered {
-			return DialTCP, nil
+			return nil, errUnanswered
 		}
 		if err := c.learn(address, body, shown); !errors.Is(err, Unproved) {
 			return nil, err
