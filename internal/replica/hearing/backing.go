@@ -38,6 +38,20 @@ func (h *Hearer) moot(name chain.Name) bool {
 // needed reports whether the seats are still to be asked for a slot.
 func (h *Hearer) needed(s worklist.Slot) bool { return h.open(s) && !h.moot(h.call.Name(s)) }
 
+// noteOutrun gives up a call whose first epoch was confirmed while seats were calling again. A new line remembers
+// nothing, so its backing would lead to none of the call's later games, and an honest seat would not be asked for its moves there.
+// A seat may hear of a confirmation a trip before this replica does.
+func (h *Hearer) noteOutrun(s Sweep) {
+	r := &h.round
+	if r.dialling = s.JustOpened || r.dialling && h.clock.reading < h.Timing.Trip; !r.dialling || r.state != listening {
+		return
+	}
+	over := func(g worklist.Game) bool { return chain.EpochOf(g.Epoch) <= h.progress.confirmed }
+	if games := h.call.Games; slices.ContainsFunc(games, over) && slices.ContainsFunc(games, func(g worklist.Game) bool { return !over(g) }) {
+		r.outrun, r.void = true, true
+	}
+}
+
 // continued puts before a new backing's epochs those of the old that lead up to them.
 func continued(old, epochs []worklist.Executed) []worklist.Executed {
 	if len(epochs) == 0 {

@@ -50,3 +50,36 @@ func TestTheClockStandsWhileTheProbesAreSilent(t *testing.T) {
 	b.passWith(5*time.Second, func(s *Sweep) { s.Silent = true })
 	b.expectRound(roundTime)
 }
+
+// The seat has heard that the first epoch is confirmed, so its new line backs only the second.
+func TestNoRoundCountsOnACallThatANewLineCannotFollow(t *testing.T) { // bug 3260
+	b := newTable(t)
+	b.called(1, pipeline(5, 5))
+	b.confirm(1)
+	l := b.connectWith(honest, executed(2, 2))
+	b.passWith(time.Second, func(s *Sweep) { s.JustOpened = true })
+	if answered := b.playOut(l, 1); answered < 5 && b.untilDone() < never {
+		t.Errorf("the round counts, though the seat was asked for %d of its 5 moves", answered)
+	}
+	if reports := sentOf[Report](b); !reports[len(reports)-1].Void {
+		t.Error("the leader is not told to call a later block")
+	}
+	b.called(2, listOf())
+	b.expectRound(roundTime)
+}
+
+func TestAConfirmationCostsNoRoundIfNoLineIsNewOrNoLaterGameIsListed(t *testing.T) {
+	for name, c := range map[string]struct {
+		games  []int
+		before time.Duration
+	}{"the seats are back": {[]int{0, 0}, 200 * ms}, "one game": {[]int{0}, 0}} {
+		b := newTable(t)
+		b.passWith(time.Second, func(s *Sweep) { s.JustOpened = true })
+		b.called(1, pipeline(c.games...))
+		b.pass(c.before)
+		b.confirm(1)
+		if took := b.untilDone(); took > roundTime+20*ms {
+			t.Errorf("%s: the round takes %v", name, took)
+		}
+	}
+}
