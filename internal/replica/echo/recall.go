@@ -45,6 +45,20 @@ func (r *Recall) Stalled(now time.Time, lasted time.Duration) {
 	}
 }
 
+// Shut starts the wait afresh at a time when no seat could connect. That may be known only just after the wait has ended.
+func (r *Recall) Shut(now time.Time) {
+	if r.Waits(now.Add(-prompt)) {
+		r.cleanFrom, r.until = now, now.Add(r.Takes)
+	}
+}
+
+// Hindered does the same at a time when calls were slow. It gives up once the seats have had as long as a loss is remembered.
+func (r *Recall) Hindered(now time.Time) {
+	if now.Sub(r.began) <= memory {
+		r.Shut(now)
+	}
+}
+
 // Look forgives the bursts that may be forgiven, and begins a recall if that would let rounds count again.
 // A wait is never cut short by another recall, or frequent bursts would let no seat connect at all.
 func (r *Recall) Look(p *Prober, now time.Time) (a Advice) {
@@ -59,7 +73,7 @@ func (r *Recall) Look(p *Prober, now time.Time) (a Advice) {
 }
 
 // keepClean starts the wait afresh after losses that are far too few to void a round, since they may have been aimed at the calls.
-// The last of the wait's probes are judged just after it has ended. It gives up once the seats have had as long as a loss is remembered.
+// The last of the wait's probes are judged just after it has ended. It gives up when Hindered does.
 func (r *Recall) keepClean(p *Prober, now time.Time) {
 	judged := now.Add(-prompt)
 	if !r.Waits(judged) || judged.Before(r.cleanFrom) || now.Sub(r.began) > memory || p.vouched(r.cleanFrom, r.until, now) {

@@ -213,3 +213,22 @@ func TestTimeInWhichTheReplicaServedNobodyIsNoPartOfTheWait(t *testing.T) {
 		t.Errorf("it waits for %v", r.until.Sub(start))
 	}
 }
+
+func TestAWaitEndsOnlyOnceCallsCouldGetIn(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*Recall, time.Time)
+		ends  time.Duration
+	}{"slow calls": {(*Recall).Hindered, memory + recallTakes}, "no calls": {(*Recall).Shut, 20*time.Second + recallTakes}} {
+		r, start := Recall{Takes: recallTakes}, time.Unix(100, 0)
+		if c.fault(&r, start); r.Waits(start) {
+			t.Errorf("%s begin a wait", name)
+		}
+		r.Begin(start)
+		for at := time.Duration(0); at <= 20*time.Second; at += sweep {
+			c.fault(&r, start.Add(at))
+		}
+		if got := r.until.Sub(start); got != c.ends {
+			t.Errorf("with %s it waits for %v", name, got)
+		}
+	}
+}

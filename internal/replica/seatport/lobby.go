@@ -126,6 +126,9 @@ func steer(common net.Listener, badges []seatwire.Badge, useCookies bool) error 
 // that is made by a cookie loses some of TCP's options, and the cookie listener loses one call in a minute.
 func (l *lobbies) watchCrowd(now time.Time) error {
 	waiting, room := queueOf(l.common)
+	if waiting >= crowd {
+		l.Port.crowded.Store(true)
+	}
 	crowded := !l.crowdedAt.IsZero()
 	switch {
 	case waiting >= crowd && crowded:

@@ -24,6 +24,16 @@ func (l *loop) watchRecall(now time.Time, s *hearing.Sweep) {
 	l.waited = waits
 }
 
+// watchCalls keeps a wait from ending while something that loses no probe may be keeping the seats' calls out.
+func (l *loop) watchCalls(now time.Time, s hearing.Sweep) {
+	if crowded := l.crowded.Swap(false); crowded || s.Jammed {
+		l.recall.Hindered(now)
+	}
+	if s.Shut {
+		l.recall.Shut(now)
+	}
+}
+
 // hangUpOnPlayers leaves the downloads, for which no clock runs. A seat whose reset is lost calls again for the silence.
 func (l *loop) hangUpOnPlayers() {
 	l.Counts.Recalls.Add(1)
