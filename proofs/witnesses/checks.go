@@ -22,7 +22,10 @@ func (m *model) harm(s *state, want string) string {
 		lacking effects
 		name    string
 	}{{newKey, theft}, {fullBucket, outvoted}, {fairNotice, enacted}, {accounted, unnoticed}} {
-		heldBack := s.log.wait > 0 && (h.name != enacted || m.without != pausedNotice)
+		heldBack := s.log.wait > 0
+		if h.name == enacted { // A notice runs on through a wait.
+			heldBack = s.log.effects&newNoticeRuns != 0
+		}
 		if !heldBack && s.log.effects&h.lacking == 0 && (want == "" || want == h.name) {
 			return h.name
 		}

@@ -1,5 +1,5 @@
-// Command witnesses searches every state of a model of witnesses, which would end the wait after a power cut.
-// They are not built yet. journal/witnesses.md has the rules.
+// Command witnesses searches every state of a model of witnesses, which end the wait after a power cut.
+// docs/witnesses.md has the rules.
 //
 // It requires that the design holds, and that each planted error does the harm that its rule is there to prevent.
 package main
@@ -29,7 +29,7 @@ const (
 	answersAfterAConflict
 	doubt
 	wholeWait
-	pausedNotice
+	noticeAtAConflict
 	overlap
 	signedBoots
 	lateConflicts
@@ -53,6 +53,11 @@ const (
 	witnessedChange
 	newestList
 	learningLists
+	fillingAgain
+	unknownHeads
+	leadership
+	wholeFirstList
+	firstListInAWait
 )
 
 const (
@@ -64,6 +69,8 @@ var (
 	basic    = model{n: 3, w: 2, r: 2, images: 1, window: 2, fragile: anyOne, signs: true}
 	delaying = model{n: 3, w: 2, r: 2, images: 1, window: 1, fragile: anyOne, late: true}
 	changing = model{n: 3, w: 2, r: 2, images: 1, window: 1, change: true}
+	founding = model{n: 3, w: 2, r: 2, images: 1, window: 2, fragile: anyOne, first: true}
+	growing  = model{n: 3, w: 2, r: 2, images: 1, window: 1, fragile: anyOne, first: true, change: true}
 	emptying = model{n: 3, w: 2, r: 2, images: 1, window: 1, fragile: onBoth, change: true}
 )
 
@@ -76,11 +83,12 @@ type variant struct {
 
 func design(with string, m model) variant { return variant{name: "the design, with " + with, model: m} }
 
-// Each planted error is searched for within a size at which the design holds. Its number is that of the journal's rule.
+// Each planted error is searched for within a size at which the design holds. Its number is that of the rule in journal/witnesses.md.
 var usual = []variant{
 	design("late heads and a mistaken authority", model{n: 3, w: 2, r: 2, images: 1, window: 2, fragile: anyOne, signs: true, late: true}),
 	design("late heads and a window of 1", delaying),
 	design("a change of the witnesses", emptying),
+	design("no list at first", founding),
 	design("two images", model{n: 3, w: 2, r: 2, images: 2, window: 1, fragile: anyOne}),
 	design("W = R = 3 of 5", model{n: 5, w: 3, r: 3, images: 1, window: 1, fragile: anyOne}),
 	design("W = 2 and R = 1 of 2", model{n: 2, w: 2, r: 1, images: 1, window: 1, fragile: anyOne, late: true}),
@@ -97,7 +105,7 @@ var usual = []variant{
 	{"4. one witness makes a block safe", basic, waitingToSaySafe, theft},
 	{"5. an outage begins no wait", basic, doubt, theft},
 	{"5. an outage resumes a wait that was running", basic, wholeWait, theft},
-	{"5. a notice runs during the wait", basic, pausedNotice, enacted},
+	{"5. an outage begins no new notice", basic, newNotice, enacted},
 	{"6. R + W = N", basic, overlap, theft},
 	{"6. a signature for earlier boots counts", basic, signedBoots, theft},
 	{"7. a conflict after the wait is ignored", basic, lateConflicts, theft},
@@ -105,12 +113,15 @@ var usual = []variant{
 	{"7. the authority ends a firm wait", basic, firmToAuthority, theft},
 	{"7. the witnesses end a firm wait", basic, firmToWitnesses, theft},
 	{"8. a served wait fills no bucket", basic, filling, outvoted},
-	{"8. only a conflict begins a notice again", basic, newNotice, enacted},
+	{"8. an outage in a firm wait fills no bucket", basic, fillingAgain, outvoted},
+	{"8. a conflict begins no new notice", basic, noticeAtAConflict, enacted},
 	{"8. every outage fills the buckets", basic, lateFilling, deadSeat},
 	{"8. every outage begins a notice again", basic, keptNotice, delayed},
 	{"9. a witness never gives up its head", basic, movingOn, stuck},
 	{"9. it gives it up before the wait is firm", basic, firmFirst, theft},
 	{"9. a replacement does not name what it replaces", delaying, naming, theft},
+	{"9. a deposed leader acts on a later answer", delaying, leadership, theft},
+	{"10. a head that cannot be looked up is simply replaced", basic, unknownHeads, theft},
 	{"10. an empty witness is never refilled", basic, refills, stuck},
 	{"10. it is refilled with no quorum", basic, refillQuorum, theft},
 	{"10. a firm wait stands in for that quorum", emptying, refillQuorumInAWait, theft},
@@ -121,9 +132,13 @@ var usual = []variant{
 	{"12. a change ends before it is witnessed", changing, witnessedChange, theft},
 	{"13. a witness goes back to an older stage", changing, newestList, theft},
 	{"13. the leader learns no stage from a witness", changing, learningLists, stuck},
+	{"14. a first list ends a wait that was running", founding, firstListInAWait, theft},
 }
 
 var large = []variant{
+	design("no list at first, and a change", growing),
+	{"14. some of a first list are filled before all have answered", growing, wholeFirstList, theft},
+	design("no list at first, and late heads", model{n: 3, w: 2, r: 2, images: 1, window: 1, fragile: anyOne, first: true, late: true}),
 	design("a change, and any witness emptied", model{n: 3, w: 2, r: 2, images: 1, window: 1, fragile: anyOne, change: true}),
 	design("a change and late heads, in lists of 2", model{n: 2, w: 2, r: 1, images: 1, window: 1, late: true, change: true}),
 	design("a change and two images, in lists of 2", model{n: 2, w: 2, r: 1, images: 2, window: 1, change: true}),

@@ -9,6 +9,7 @@ type model struct {
 	fragile set   // the witnesses that may be emptied
 	late    bool  // One head at a time may be delayed.
 	change  bool  // The first witness may be replaced by one more.
+	first   bool  // The chain begins with no list.
 	without rule
 }
 
@@ -19,9 +20,17 @@ func (m *model) all() int {
 	return m.n
 }
 
-// start has every witness at the genesis, also one that only the new list names.
+func (m *model) firstList() set { return 1<<m.n - 1 }
+
+// start has every witness empty, apart from those of a first list that is in force already.
 func (m *model) start() (s state) {
-	s.log.heads = 1<<m.all() - 1
+	if !m.first {
+		s.log.heads, s.log.stage = m.firstList(), oldList
+		for w := range m.n {
+			s.stages[w] = oldList
+		}
+	}
+	s.empty = (1<<m.all() - 1) &^ s.log.heads
 	for i := range m.images {
 		s.images[i] = s.log
 	}
@@ -30,9 +39,11 @@ func (m *model) start() (s state) {
 
 // quorum reports whether a set has enough of each list that is in force.
 func (m *model) quorum(of set, at stage, enough int) bool {
-	first := set(1<<m.n - 1)
+	first := m.firstList()
 	ofOld, ofNew := (of&first).size() >= enough, (of&(first<<1)).size() >= enough
 	switch {
+	case at == noList:
+		return false
 	case at == oldList, at == bothLists && m.without == newQuorum:
 		return ofOld
 	case at == newList, m.without == oldQuorum:
@@ -53,13 +64,16 @@ func (m *model) vouched(s *state) bool {
 
 // head is the message that the leader would send now.
 func (m *model) head(s *state) message {
-	h := message{sent: true, current: true, extends: s.log.heads, stage: s.log.stage}
+	h := message{sent: true, current: true, extends: s.log.heads, stage: s.log.stage, firm: s.log.firm && m.without == leadership}
 	h.hasBlock = s.recent || m.without == oneBoot && s.log.effects&theBlock != 0
 	if s.log.firm && m.without != movingOn || m.without == firmFirst && s.log.wait > 0 {
 		h.replaces = (1<<m.all() - 1) &^ s.log.heads &^ s.empty
 	}
 	if m.vouched(s) && m.without != refills || m.without == refillQuorum || s.log.firm && m.without == refillQuorumInAWait {
 		h.replaces |= s.empty
+	}
+	if first := m.firstList(); s.log.stage == noList && ((s.empty|s.answered)&first == first || m.without == wholeFirstList) {
+		h.replaces |= s.empty & first
 	}
 	return h
 }
@@ -109,9 +123,20 @@ func (m *model) offer(s *state, w int) {
 	case s.stages[w] > s.log.stage:
 		if m.without != learningLists {
 			m.enter(s, s.stages[w])
+			if m.without != answersAfterAConflict { // Either of these two rules is enough, so the error takes out both.
+				m.restart(s)
+			}
 		}
 	case !s.empty.has(w):
 		m.conflict(s)
+	}
+}
+
+// refresh treats a head that the leader cannot look up as it would an empty witness.
+func (m *model) refresh(s *state, w int) {
+	if h := m.head(s); h.stage >= s.stages[w] && (m.vouched(s) || m.without == unknownHeads) {
+		m.store(s, w, h)
+		s.log.heads.put(w, true)
 	}
 }
 
@@ -136,13 +161,16 @@ func (m *model) delay(s *state) {
 }
 
 func (m *model) wipe(s *state, w int) {
-	if !m.fragile.has(w) {
+	// One of the first list that has seen the change must keep its file, or an image from before any list could found that list again.
+	counts := m.first && s.issued && m.firstList().has(w)
+	if !m.fragile.has(w) || counts && s.wiped {
 		return
 	}
+	s.wiped = s.wiped || counts
 	m.forget(s, w)
 	s.empty.put(w, m.without != keptDisks)
 	s.log.heads.put(w, m.without == keptDisks)
-	s.stages[w] = oldList
+	s.stages[w] = noList
 }
 
 // reseed is the authority's cure for an empty witness that no quorum can refill.
@@ -153,7 +181,7 @@ func (m *model) reseed(s *state, w int) {
 	}
 	m.forget(s, w)
 	s.empty.put(w, false)
-	if s.issued && m.without != seededList {
+	if s.stages[w] = oldList; s.issued && m.without != seededList {
 		s.stages[w] = bothLists
 	}
 	s.log.heads.put(w, m.without == seededConflict)
@@ -173,7 +201,19 @@ func (m *model) outage(s *state) {
 	}
 	s.ticks, s.fooled, s.recent = 0, false, false
 	s.filled = m.without == lateFilling
-	s.renewed = m.without == keptNotice
+	if m.without != newNotice {
+		s.gain(newNoticeRuns)
+	}
+	if s.log.firm && m.without != fillingAgain {
+		s.gain(fullBucket)
+	}
+}
+
+// gain adds to the history what makes up for the watched block, if that has been made.
+func (s *state) gain(e effects) {
+	if s.made {
+		s.log.effects |= e
+	}
 }
 
 // image leaves out what the next outage will overwrite, which makes the search smaller.
@@ -181,6 +221,7 @@ func (m *model) image(h history) history {
 	if m.without != wholeWait {
 		h.wait = 0
 	}
+	h.effects &^= newNoticeRuns
 	return h
 }
 
@@ -197,17 +238,32 @@ func (m *model) restore(s *state, i int, keepPresent bool) {
 func (m *model) conflict(s *state) {
 	s.shown = m.signs
 	if !s.log.firm && (s.log.wait > 0 || m.without != lateConflicts) {
-		s.log.wait, s.log.firm, s.recent = m.window, true, false
-		if m.without != answersAfterAConflict {
-			s.answered, s.late.current = 0, false
-		}
+		m.restart(s)
 	}
+}
+
+// restart begins a firm wait. An operator may also ask for one, at any time.
+func (m *model) restart(s *state) {
+	s.log.wait, s.log.firm, s.recent = m.window, true, false
+	if m.without != answersAfterAConflict {
+		s.answered, s.late.current = 0, false
+	}
+	if s.gain(fullBucket); m.without != noticeAtAConflict {
+		s.gain(fairNotice)
+	}
+}
+
+// endEarly also takes back the new notice.
+func (m *model) endEarly(s *state) {
+	s.log.wait, s.log.firm, s.ticks = 0, false, 0
+	s.log.effects &^= newNoticeRuns
+	s.renewed = m.without == keptNotice
 }
 
 // excuse ends the wait on the witnesses' answers.
 func (m *model) excuse(s *state) {
 	if m.vouched(s) && (!s.log.firm || m.without == firmToWitnesses) {
-		s.log.wait, s.log.firm, s.ticks = 0, false, 0
+		m.endEarly(s)
 	}
 }
 
@@ -218,7 +274,7 @@ func (m *model) sign(s *state, anew bool) {
 	}
 	s.signed = m.without == signedBoots // In the design it is of no use once the wait has ended.
 	s.fooled = anew && s.made && s.log.effects&accounted == 0
-	s.log.wait, s.log.firm, s.ticks = 0, false, 0
+	m.endEarly(s)
 }
 
 func (m *model) tick(s *state) {
@@ -231,17 +287,16 @@ func (m *model) tick(s *state) {
 	}
 	if s.log.wait--; s.log.wait == 0 {
 		gained |= accounted
-		if s.filled = m.without != filling; s.filled {
+		if s.filled = !s.log.firm && m.without != filling; s.filled {
 			gained |= fullBucket
 		}
-		if s.renewed = s.log.firm || m.without != newNotice; s.renewed {
+		if s.renewed = true; s.log.effects&newNoticeRuns != 0 {
 			gained |= fairNotice
 		}
+		s.log.effects &^= newNoticeRuns
 		s.log.firm, s.ticks, s.shown, s.fooled = false, 0, false, false
 	}
-	if s.made {
-		s.log.effects |= gained
-	}
+	s.gain(gained)
 }
 
 func (m *model) enter(s *state, next stage) {
@@ -253,7 +308,9 @@ func (m *model) enter(s *state, next stage) {
 
 // advance takes the next step of the change of the witnesses.
 func (m *model) advance(s *state) {
-	switch {
+	switch first := m.firstList(); {
+	case s.log.stage == noList && s.answered&first == first && (s.log.wait == 0 || s.log.firm || m.without == firstListInAWait):
+		m.enter(s, oldList)
 	case m.change && s.log.stage == oldList:
 		s.issued = true
 		m.enter(s, bothLists)

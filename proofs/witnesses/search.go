@@ -31,10 +31,17 @@ func (m *model) steps(old bool) []step {
 		steps = append(steps, step{"a head is sent, and delayed", m.delay})
 		each(m.all(), "the delayed head reaches witness %d", m.deliver)
 	}
+	if m.without == leadership {
+		each(m.all(), "the deposed sender of that head asks witness %d again", func(s *state, w int) {
+			s.late.replaces.put(w, s.late.firm || s.late.replaces.has(w))
+		})
+	}
 	if m.without == writtenAnswers {
 		each(m.all(), "witness %d answers, and stores nothing", func(s *state, w int) { s.answered |= s.log.heads & (1 << w) })
 	}
 	if old {
+		steps = append(steps, step{"an operator says that the disks are old", m.restart})
+		each(m.all(), "the leader cannot look up the head of witness %d", m.refresh)
 		each(m.all(), "the authority reseeds witness %d", m.reseed)
 		each(m.images, "image %d is taken", func(s *state, i int) { s.images[i] = m.image(s.log) })
 		each(m.images, "image %d is put back", func(s *state, i int) { m.restore(s, i, false) })
@@ -85,7 +92,7 @@ func (m *model) search(steps []step, check func(*state) string) result {
 // tidy forgets what can no longer matter, which makes the search smaller.
 func (m *model) tidy(s *state) {
 	s.filled, s.renewed = false, false
-	if s.late.extends|s.late.replaces == 0 {
+	if s.late.extends|s.late.replaces == 0 && !s.late.firm {
 		s.late, s.log.hasLate = message{}, false
 		for i := range m.images {
 			s.images[i].hasLate = false

@@ -28,11 +28,12 @@ func (s *set) put(w int, in bool) {
 	}
 }
 
-// stage is how far the one change of the witnesses has gone.
+// stage is how far the naming of the witnesses, and their one change, have gone.
 type stage uint8
 
 const (
-	oldList stage = iota
+	noList stage = iota
+	oldList
 	bothLists
 	newList
 )
@@ -46,6 +47,8 @@ const (
 	newKey                         // Its rekey, or the owner's repeat of that. A thief holds the old key.
 	fullBucket                     // the honest seat's veto, which that block gave back
 	fairNotice                     // its cancellation of an amendment, or a whole new notice
+
+	newNoticeRuns // A whole notice has begun since, which an early end of the wait would take back.
 
 	allEffects = theBlock | accounted | newKey | fullBucket | fairNotice
 )
@@ -68,6 +71,7 @@ type message struct {
 	extends  set  // the witnesses whose heads it extends
 	replaces set  // those whose present state it names, and tells them to give up
 	stage    stage
+	firm     bool // Its sender was in a firm wait. Only a planted error reads this.
 }
 
 type state struct {
@@ -84,6 +88,7 @@ type state struct {
 	signed   bool // It has signed that no disk is old.
 
 	// No rule reads the rest. They record what really happened, for the checks.
+	wiped           bool  // One of the first list has been emptied since the change was signed.
 	made, witnessed bool  // of the watched block
 	recent          bool  // It is of this generation.
 	madeAt          stage // whose lists must witness it
@@ -92,14 +97,14 @@ type state struct {
 	fooled          bool  // The authority signed for these boots, and was wrong.
 	shown           bool  // The leader has seen a conflict since the last restore, and has served no wait since.
 	filled          bool  // The last step filled the buckets, and so gave a dead seat its veto back.
-	renewed         bool  // The last step began the notice again.
+	renewed         bool  // The last step began the notice again, for good.
 }
 
 // key is the same for two states that differ only in the order of witnesses that are on the same lists.
 type key struct {
 	witnesses [mostWitnesses]uint16
 	histories [1 + mostImages]uint16
-	rest      uint16
+	rest      uint32
 }
 
 func (m *model) key(s *state) (k key) {
@@ -112,14 +117,14 @@ func (m *model) key(s *state) (k key) {
 	}
 	slices.Sort(k.witnesses[m.all()-m.n : m.n])
 	for i, h := range [...]history{s.log, s.images[0], s.images[1]} {
-		k.histories[i] = pack(uint16(h.effects)<<4|uint16(h.stage)<<2|uint16(h.wait), h.hasLate, h.firm)
+		k.histories[i] = uint16(pack(uint32(h.effects)<<4|uint32(h.stage)<<2|uint32(h.wait), h.hasLate, h.firm))
 	}
-	k.rest = pack(uint16(s.late.stage)<<4|uint16(s.madeAt)<<2|uint16(s.ticks),
-		s.late.sent, s.late.current, s.late.hasBlock, s.issued, s.signed, s.made, s.witnessed, s.recent, s.fooled, s.shown)
+	k.rest = pack(uint32(s.late.stage)<<4|uint32(s.madeAt)<<2|uint32(s.ticks),
+		s.late.sent, s.late.firm, s.wiped, s.late.current, s.late.hasBlock, s.issued, s.signed, s.made, s.witnessed, s.recent, s.fooled, s.shown)
 	return k
 }
 
-func pack(high uint16, flags ...bool) uint16 {
+func pack(high uint32, flags ...bool) uint32 {
 	for _, flag := range flags {
 		if high <<= 1; flag {
 			high |= 1
