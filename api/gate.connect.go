@@ -36,6 +36,8 @@ const (
 	GateInspectProcedure = "/kestrel.v1.Gate/Inspect"
 	// GateConsentProcedure is the fully-qualified name of the Gate's Consent RPC.
 	GateConsentProcedure = "/kestrel.v1.Gate/Consent"
+	// GateVouchProcedure is the fully-qualified name of the Gate's Vouch RPC.
+	GateVouchProcedure = "/kestrel.v1.Gate/Vouch"
 )
 
 // GateClient is a client for the kestrel.v1.Gate service.
@@ -46,6 +48,10 @@ type GateClient interface {
 	// chain's authority signed that, and with "failed_precondition" if the
 	// replica has started again since.
 	Consent(context.Context, *ConsentRequest) (*ConsentResponse, error)
+	// Vouch hands over the authority's word that the last outage has lost no block. It fails with
+	// "permission_denied" unless the authority signed that for the ledger's present
+	// incarnation, and with "failed_precondition" if no open wait is running.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 }
 
 // NewGateClient constructs a client for the kestrel.v1.Gate service. By default, it uses the
@@ -71,6 +77,12 @@ func NewGateClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gateMethods.ByName("Consent")),
 			connect.WithClientOptions(opts...),
 		),
+		vouch: connect.NewClient[VouchRequest, VouchResponse](
+			httpClient,
+			baseURL+GateVouchProcedure,
+			connect.WithSchema(gateMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -78,6 +90,7 @@ func NewGateClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 type gateClient struct {
 	inspect *connect.Client[InspectRequest, InspectResponse]
 	consent *connect.Client[ConsentRequest, ConsentResponse]
+	vouch   *connect.Client[VouchRequest, VouchResponse]
 }
 
 // Inspect calls kestrel.v1.Gate.Inspect.
@@ -98,6 +111,15 @@ func (c *gateClient) Consent(ctx context.Context, req *ConsentRequest) (*Consent
 	return nil, err
 }
 
+// Vouch calls kestrel.v1.Gate.Vouch.
+func (c *gateClient) Vouch(ctx context.Context, req *VouchRequest) (*VouchResponse, error) {
+	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GateHandler is an implementation of the kestrel.v1.Gate service.
 type GateHandler interface {
 	// Inspect says how this replica's log stands.
@@ -106,6 +128,10 @@ type GateHandler interface {
 	// chain's authority signed that, and with "failed_precondition" if the
 	// replica has started again since.
 	Consent(context.Context, *ConsentRequest) (*ConsentResponse, error)
+	// Vouch hands over the authority's word that the last outage has lost no block. It fails with
+	// "permission_denied" unless the authority signed that for the ledger's present
+	// incarnation, and with "failed_precondition" if no open wait is running.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 }
 
 // NewGateHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -127,12 +153,20 @@ func NewGateHandler(svc GateHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gateMethods.ByName("Consent")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gateVouchHandler := connect.NewUnaryHandlerSimple(
+		GateVouchProcedure,
+		svc.Vouch,
+		connect.WithSchema(gateMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Gate/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GateInspectProcedure:
 			gateInspectHandler.ServeHTTP(w, r)
 		case GateConsentProcedure:
 			gateConsentHandler.ServeHTTP(w, r)
+		case GateVouchProcedure:
+			gateVouchHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -148,4 +182,8 @@ func (UnimplementedGateHandler) Inspect(context.Context, *InspectRequest) (*Insp
 
 func (UnimplementedGateHandler) Consent(context.Context, *ConsentRequest) (*ConsentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Gate.Consent is not implemented"))
+}
+
+func (UnimplementedGateHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Gate.Vouch is not implemented"))
 }

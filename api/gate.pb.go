@@ -357,6 +357,87 @@ func (*ConsentResponse) Descriptor() ([]byte, []int) {
 	return file_gate_proto_rawDescGZIP(), []int{4}
 }
 
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signature of the authority's voucher. docs/witnesses.md has its message.
+	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_gate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VouchRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_gate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{6}
+}
+
 var File_gate_proto protoreflect.FileDescriptor
 
 const file_gate_proto_rawDesc = "" +
@@ -390,10 +471,14 @@ const file_gate_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"*\n" +
 	"\x0eConsentRequest\x12\x18\n" +
 	"\aconsent\x18\x01 \x01(\fR\aconsent\"\x11\n" +
-	"\x0fConsentResponse2\x8e\x01\n" +
+	"\x0fConsentResponse\",\n" +
+	"\fVouchRequest\x12\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x0f\n" +
+	"\rVouchResponse2\xcc\x01\n" +
 	"\x04Gate\x12B\n" +
 	"\aInspect\x12\x1a.kestrel.v1.InspectRequest\x1a\x1b.kestrel.v1.InspectResponse\x12B\n" +
-	"\aConsent\x12\x1a.kestrel.v1.ConsentRequest\x1a\x1b.kestrel.v1.ConsentResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\aConsent\x12\x1a.kestrel.v1.ConsentRequest\x1a\x1b.kestrel.v1.ConsentResponse\x12<\n" +
+	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_gate_proto_rawDescOnce sync.Once
@@ -407,22 +492,26 @@ func file_gate_proto_rawDescGZIP() []byte {
 	return file_gate_proto_rawDescData
 }
 
-var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_gate_proto_goTypes = []any{
 	(*InspectRequest)(nil),  // 0: kestrel.v1.InspectRequest
 	(*InspectResponse)(nil), // 1: kestrel.v1.InspectResponse
 	(*BlockRange)(nil),      // 2: kestrel.v1.BlockRange
 	(*ConsentRequest)(nil),  // 3: kestrel.v1.ConsentRequest
 	(*ConsentResponse)(nil), // 4: kestrel.v1.ConsentResponse
+	(*VouchRequest)(nil),    // 5: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),   // 6: kestrel.v1.VouchResponse
 }
 var file_gate_proto_depIdxs = []int32{
 	2, // 0: kestrel.v1.InspectResponse.lacks_blocks:type_name -> kestrel.v1.BlockRange
 	0, // 1: kestrel.v1.Gate.Inspect:input_type -> kestrel.v1.InspectRequest
 	3, // 2: kestrel.v1.Gate.Consent:input_type -> kestrel.v1.ConsentRequest
-	1, // 3: kestrel.v1.Gate.Inspect:output_type -> kestrel.v1.InspectResponse
-	4, // 4: kestrel.v1.Gate.Consent:output_type -> kestrel.v1.ConsentResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	5, // 3: kestrel.v1.Gate.Vouch:input_type -> kestrel.v1.VouchRequest
+	1, // 4: kestrel.v1.Gate.Inspect:output_type -> kestrel.v1.InspectResponse
+	4, // 5: kestrel.v1.Gate.Consent:output_type -> kestrel.v1.ConsentResponse
+	6, // 6: kestrel.v1.Gate.Vouch:output_type -> kestrel.v1.VouchResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -439,7 +528,7 @@ func file_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gate_proto_rawDesc), len(file_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -664,8 +664,10 @@ type StatusResponse struct {
 	// Unset on a chain that has had no amendment.
 	Amendments *Amendments `protobuf:"bytes,70,opt,name=amendments,proto3" json:"amendments,omitempty"`
 	// Under the kernel: how many applications there are, and how many cells of its heap are sold, which sets the price of the next.
-	Applications  uint32 `protobuf:"varint,90,opt,name=applications,proto3" json:"applications,omitempty"`
-	CellsSold     uint64 `protobuf:"varint,91,opt,name=cells_sold,json=cellsSold,proto3" json:"cells_sold,omitempty"`
+	Applications uint32 `protobuf:"varint,90,opt,name=applications,proto3" json:"applications,omitempty"`
+	CellsSold    uint64 `protobuf:"varint,91,opt,name=cells_sold,json=cellsSold,proto3" json:"cells_sold,omitempty"`
+	// Unset unless the chain is continuous, and of edition 5 or later.
+	Witnessing    *Witnessing `protobuf:"bytes,120,opt,name=witnessing,proto3" json:"witnessing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +898,189 @@ func (x *StatusResponse) GetCellsSold() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetWitnessing() *Witnessing {
+	if x != nil {
+		return x.Witnessing
+	}
+	return nil
+}
+
+// Witnessing says how safe the newest blocks are against old images of the replicas. docs/witnesses.md has the terms.
+type Witnessing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This block and all before it are witnessed. It is 0 if none is known to be.
+	Witnessed uint64 `protobuf:"varint,1,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// The serial of the list in force, or 0, and whether that is still replacing the one before.
+	List     uint64 `protobuf:"varint,2,opt,name=list,proto3" json:"list,omitempty"`
+	Changing bool   `protobuf:"varint,3,opt,name=changing,proto3" json:"changing,omitempty"`
+	// What is left of the wait after an outage, and whether it is firm because the ledger has been restored.
+	WaitTicks   uint64 `protobuf:"varint,4,opt,name=wait_ticks,json=waitTicks,proto3" json:"wait_ticks,omitempty"`
+	Firm        bool   `protobuf:"varint,5,opt,name=firm,proto3" json:"firm,omitempty"`
+	Incarnation string `protobuf:"bytes,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The key that names the witnesses, and may vouch in their place.
+	Authority string `protobuf:"bytes,7,opt,name=authority,proto3" json:"authority,omitempty"`
+	// As the leader last heard of them.
+	Witnesses     []*Witness `protobuf:"bytes,8,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witnessing) Reset() {
+	*x = Witnessing{}
+	mi := &file_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witnessing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witnessing) ProtoMessage() {}
+
+func (x *Witnessing) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witnessing.ProtoReflect.Descriptor instead.
+func (*Witnessing) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Witnessing) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *Witnessing) GetList() uint64 {
+	if x != nil {
+		return x.List
+	}
+	return 0
+}
+
+func (x *Witnessing) GetChanging() bool {
+	if x != nil {
+		return x.Changing
+	}
+	return false
+}
+
+func (x *Witnessing) GetWaitTicks() uint64 {
+	if x != nil {
+		return x.WaitTicks
+	}
+	return 0
+}
+
+func (x *Witnessing) GetFirm() bool {
+	if x != nil {
+		return x.Firm
+	}
+	return false
+}
+
+func (x *Witnessing) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *Witnessing) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *Witnessing) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+type Witness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Its head, if that is in the ledger.
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// If it does not follow the ledger, a clause that says why.
+	Why           string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Witness) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Witness) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Witness) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Witness) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 type Amendments struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the last amendment, which may have been a cancellation.
@@ -917,7 +1102,7 @@ type Amendments struct {
 
 func (x *Amendments) Reset() {
 	*x = Amendments{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1114,7 @@ func (x *Amendments) String() string {
 func (*Amendments) ProtoMessage() {}
 
 func (x *Amendments) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1127,7 @@ func (x *Amendments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendments.ProtoReflect.Descriptor instead.
 func (*Amendments) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Amendments) GetSerial() uint64 {
@@ -1019,7 +1204,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1216,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1229,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forecast) GetStage() Stage {
@@ -1110,7 +1295,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1307,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1320,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Program) GetEntry() uint64 {
@@ -1200,7 +1385,7 @@ type Constants struct {
 
 func (x *Constants) Reset() {
 	*x = Constants{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1397,7 @@ func (x *Constants) String() string {
 func (*Constants) ProtoMessage() {}
 
 func (x *Constants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1410,7 @@ func (x *Constants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constants.ProtoReflect.Descriptor instead.
 func (*Constants) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Constants) GetBlockTimeNs() uint64 {
@@ -1439,7 +1624,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1636,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1649,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 type ReplicaResponse struct {
@@ -1509,7 +1694,7 @@ type ReplicaResponse struct {
 
 func (x *ReplicaResponse) Reset() {
 	*x = ReplicaResponse{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1706,7 @@ func (x *ReplicaResponse) String() string {
 func (*ReplicaResponse) ProtoMessage() {}
 
 func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1719,7 @@ func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaResponse) GetHeight() uint64 {
@@ -1689,7 +1874,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1886,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1899,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holder) GetReplica() uint64 {
@@ -1767,7 +1952,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1964,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1977,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Disk) GetLost() bool {
@@ -1875,7 +2060,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2072,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2085,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Gap) GetFirst() uint64 {
@@ -1930,7 +2115,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2127,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2140,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -2009,7 +2194,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2206,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2219,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -2071,7 +2256,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2268,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2281,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Account) GetKey() string {
@@ -2191,7 +2376,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2388,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2401,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seat) GetKey() string {
@@ -2337,7 +2522,7 @@ type ApplicationRequest struct {
 
 func (x *ApplicationRequest) Reset() {
 	*x = ApplicationRequest{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2534,7 @@ func (x *ApplicationRequest) String() string {
 func (*ApplicationRequest) ProtoMessage() {}
 
 func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2547,7 @@ func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationRequest.ProtoReflect.Descriptor instead.
 func (*ApplicationRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplicationRequest) GetBy() isApplicationRequest_By {
@@ -2417,7 +2602,7 @@ type ApplicationResponse struct {
 
 func (x *ApplicationResponse) Reset() {
 	*x = ApplicationResponse{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2614,7 @@ func (x *ApplicationResponse) String() string {
 func (*ApplicationResponse) ProtoMessage() {}
 
 func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2627,7 @@ func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationResponse.ProtoReflect.Descriptor instead.
 func (*ApplicationResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplicationResponse) GetHeight() uint64 {
@@ -2475,7 +2660,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2672,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2685,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Application) GetId() string {
@@ -2546,7 +2731,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2743,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2756,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 type SeatsResponse struct {
@@ -2584,7 +2769,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2781,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2794,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -2634,7 +2819,7 @@ type DebtsRequest struct {
 
 func (x *DebtsRequest) Reset() {
 	*x = DebtsRequest{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2831,7 @@ func (x *DebtsRequest) String() string {
 func (*DebtsRequest) ProtoMessage() {}
 
 func (x *DebtsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2844,7 @@ func (x *DebtsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DebtsRequest.ProtoReflect.Descriptor instead.
 func (*DebtsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 // A debt is a withdrawal or a refund that was proved when the escrow could not pay it. Sums stop at 2^64 - 1.
@@ -2679,7 +2864,7 @@ type DebtsResponse struct {
 
 func (x *DebtsResponse) Reset() {
 	*x = DebtsResponse{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2876,7 @@ func (x *DebtsResponse) String() string {
 func (*DebtsResponse) ProtoMessage() {}
 
 func (x *DebtsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2889,7 @@ func (x *DebtsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DebtsResponse.ProtoReflect.Descriptor instead.
 func (*DebtsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DebtsResponse) GetHeight() uint64 {
@@ -2760,7 +2945,7 @@ type Creditor struct {
 
 func (x *Creditor) Reset() {
 	*x = Creditor{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2957,7 @@ func (x *Creditor) String() string {
 func (*Creditor) ProtoMessage() {}
 
 func (x *Creditor) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2970,7 @@ func (x *Creditor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Creditor.ProtoReflect.Descriptor instead.
 func (*Creditor) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Creditor) GetKey() string {
@@ -2819,7 +3004,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3016,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3029,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -2864,7 +3049,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3061,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3074,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -2941,7 +3126,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3138,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3151,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -3115,7 +3300,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3312,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3325,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GameRequest) GetEnd() string {
@@ -3170,7 +3355,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3367,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3380,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -3235,7 +3420,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3432,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3445,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -3320,7 +3505,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3517,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3530,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Tally) GetClaimed() bool {
@@ -3391,7 +3576,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3588,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3601,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Claim) GetSpan() string {
@@ -3470,7 +3655,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3667,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3680,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -3538,7 +3723,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3735,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3748,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -3592,7 +3777,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3789,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3802,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LookupRequest) GetSender() string {
@@ -3657,7 +3842,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3854,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3867,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -3758,7 +3943,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3955,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3968,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Move) GetId() string {
@@ -3947,7 +4132,7 @@ type Refund struct {
 
 func (x *Refund) Reset() {
 	*x = Refund{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4144,7 @@ func (x *Refund) String() string {
 func (*Refund) ProtoMessage() {}
 
 func (x *Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4157,7 @@ func (x *Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refund.ProtoReflect.Descriptor instead.
 func (*Refund) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Refund) GetAt() *Moment {
@@ -4008,7 +4193,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4205,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4218,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MessageID) GetChain() string {
@@ -4068,7 +4253,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4265,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4278,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -4120,7 +4305,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4317,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4330,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -4175,7 +4360,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4372,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4385,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -4239,7 +4424,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4436,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4449,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -4350,7 +4535,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4362,7 +4547,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4375,7 +4560,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -4543,7 +4728,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4740,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4753,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Payout) GetTo() string {
@@ -4600,7 +4785,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4797,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4810,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -4662,7 +4847,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4859,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4872,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HistoryRequest) GetCursor() string {
@@ -4717,7 +4902,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4914,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4927,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HistoryResponse) GetHeight() uint64 {
@@ -4782,7 +4967,7 @@ type Undone struct {
 
 func (x *Undone) Reset() {
 	*x = Undone{}
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4794,7 +4979,7 @@ func (x *Undone) String() string {
 func (*Undone) ProtoMessage() {}
 
 func (x *Undone) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4807,7 +4992,7 @@ func (x *Undone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone.ProtoReflect.Descriptor instead.
 func (*Undone) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Undone) GetBackTo() string {
@@ -4847,7 +5032,7 @@ type Unplaced struct {
 
 func (x *Unplaced) Reset() {
 	*x = Unplaced{}
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +5044,7 @@ func (x *Unplaced) String() string {
 func (*Unplaced) ProtoMessage() {}
 
 func (x *Unplaced) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4872,7 +5057,7 @@ func (x *Unplaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unplaced.ProtoReflect.Descriptor instead.
 func (*Unplaced) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Unplaced) GetBackTo() string {
@@ -4905,7 +5090,7 @@ type OlderElsewhere struct {
 
 func (x *OlderElsewhere) Reset() {
 	*x = OlderElsewhere{}
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +5102,7 @@ func (x *OlderElsewhere) String() string {
 func (*OlderElsewhere) ProtoMessage() {}
 
 func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5115,7 @@ func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OlderElsewhere.ProtoReflect.Descriptor instead.
 func (*OlderElsewhere) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type FeedRequest struct {
@@ -4953,7 +5138,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5150,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5163,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -5045,7 +5230,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5057,7 +5242,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5070,7 +5255,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{58}
+	return file_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -5154,7 +5339,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5351,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5364,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{59}
+	return file_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Stretch) GetFirst() uint64 {
@@ -5228,7 +5413,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5240,7 +5425,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5253,7 +5438,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{60}
+	return file_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Event) GetCursor() string {
@@ -5352,7 +5537,7 @@ type AppCall struct {
 
 func (x *AppCall) Reset() {
 	*x = AppCall{}
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5364,7 +5549,7 @@ func (x *AppCall) String() string {
 func (*AppCall) ProtoMessage() {}
 
 func (x *AppCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5562,7 @@ func (x *AppCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppCall.ProtoReflect.Descriptor instead.
 func (*AppCall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{61}
+	return file_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AppCall) GetApp() string {
@@ -5426,7 +5611,7 @@ type AppEvent struct {
 
 func (x *AppEvent) Reset() {
 	*x = AppEvent{}
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5623,7 @@ func (x *AppEvent) String() string {
 func (*AppEvent) ProtoMessage() {}
 
 func (x *AppEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5636,7 @@ func (x *AppEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppEvent.ProtoReflect.Descriptor instead.
 func (*AppEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{62}
+	return file_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AppEvent) GetWords() []uint64 {
@@ -5482,7 +5667,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5679,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5692,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{63}
+	return file_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -5568,7 +5753,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5580,7 +5765,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5593,7 +5778,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{64}
+	return file_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -5674,7 +5859,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5686,7 +5871,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5699,7 +5884,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{65}
+	return file_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -5734,7 +5919,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5746,7 +5931,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5759,7 +5944,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{66}
+	return file_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -5807,7 +5992,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[67]
+	mi := &file_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5819,7 +6004,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[67]
+	mi := &file_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +6017,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{67}
+	return file_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -5863,7 +6048,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[68]
+	mi := &file_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5875,7 +6060,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[68]
+	mi := &file_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5888,7 +6073,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{68}
+	return file_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -5937,7 +6122,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[69]
+	mi := &file_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5949,7 +6134,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[69]
+	mi := &file_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5962,7 +6147,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{69}
+	return file_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -5987,7 +6172,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[70]
+	mi := &file_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +6184,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[70]
+	mi := &file_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +6197,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{70}
+	return file_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -6039,7 +6224,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[71]
+	mi := &file_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6051,7 +6236,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[71]
+	mi := &file_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6064,7 +6249,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{71}
+	return file_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -6120,7 +6305,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[72]
+	mi := &file_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6132,7 +6317,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[72]
+	mi := &file_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6145,7 +6330,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{72}
+	return file_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -6192,7 +6377,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\x9f\a\n" +
+	"\rStatusRequest\"\xd7\a\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -6226,7 +6411,26 @@ const file_ledger_proto_rawDesc = "" +
 	"amendments\x12\"\n" +
 	"\fapplications\x18Z \x01(\rR\fapplications\x12\x1d\n" +
 	"\n" +
-	"cells_sold\x18[ \x01(\x04R\tcellsSold\"\xde\x01\n" +
+	"cells_sold\x18[ \x01(\x04R\tcellsSold\x126\n" +
+	"\n" +
+	"witnessing\x18x \x01(\v2\x16.kestrel.v1.WitnessingR\n" +
+	"witnessing\"\x80\x02\n" +
+	"\n" +
+	"Witnessing\x12\x1c\n" +
+	"\twitnessed\x18\x01 \x01(\x04R\twitnessed\x12\x12\n" +
+	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x1a\n" +
+	"\bchanging\x18\x03 \x01(\bR\bchanging\x12\x1d\n" +
+	"\n" +
+	"wait_ticks\x18\x04 \x01(\x04R\twaitTicks\x12\x12\n" +
+	"\x04firm\x18\x05 \x01(\bR\x04firm\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\tR\vincarnation\x12\x1c\n" +
+	"\tauthority\x18\a \x01(\tR\tauthority\x121\n" +
+	"\twitnesses\x18\b \x03(\v2\x13.kestrel.v1.WitnessR\twitnesses\"Y\n" +
+	"\aWitness\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x10\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xde\x01\n" +
 	"\n" +
 	"Amendments\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
@@ -6742,7 +6946,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -6755,180 +6959,184 @@ var file_ledger_proto_goTypes = []any{
 	(*FollowResponse)(nil),        // 8: kestrel.v1.FollowResponse
 	(*StatusRequest)(nil),         // 9: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),        // 10: kestrel.v1.StatusResponse
-	(*Amendments)(nil),            // 11: kestrel.v1.Amendments
-	(*Forecast)(nil),              // 12: kestrel.v1.Forecast
-	(*Program)(nil),               // 13: kestrel.v1.Program
-	(*Constants)(nil),             // 14: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 15: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 16: kestrel.v1.ReplicaResponse
-	(*Holder)(nil),                // 17: kestrel.v1.Holder
-	(*Disk)(nil),                  // 18: kestrel.v1.Disk
-	(*Gap)(nil),                   // 19: kestrel.v1.Gap
-	(*AccountRequest)(nil),        // 20: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 21: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 22: kestrel.v1.Account
-	(*Seat)(nil),                  // 23: kestrel.v1.Seat
-	(*ApplicationRequest)(nil),    // 24: kestrel.v1.ApplicationRequest
-	(*ApplicationResponse)(nil),   // 25: kestrel.v1.ApplicationResponse
-	(*Application)(nil),           // 26: kestrel.v1.Application
-	(*SeatsRequest)(nil),          // 27: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 28: kestrel.v1.SeatsResponse
-	(*DebtsRequest)(nil),          // 29: kestrel.v1.DebtsRequest
-	(*DebtsResponse)(nil),         // 30: kestrel.v1.DebtsResponse
-	(*Creditor)(nil),              // 31: kestrel.v1.Creditor
-	(*EpochRequest)(nil),          // 32: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 33: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 34: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 35: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 36: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 37: kestrel.v1.Game
-	(*Tally)(nil),                 // 38: kestrel.v1.Tally
-	(*Claim)(nil),                 // 39: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 40: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 41: kestrel.v1.MoveResponse
-	(*LookupRequest)(nil),         // 42: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),        // 43: kestrel.v1.LookupResponse
-	(*Move)(nil),                  // 44: kestrel.v1.Move
-	(*Refund)(nil),                // 45: kestrel.v1.Refund
-	(*MessageID)(nil),             // 46: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 47: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 48: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 49: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 50: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 51: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 52: kestrel.v1.Payout
-	(*Sale)(nil),                  // 53: kestrel.v1.Sale
-	(*HistoryRequest)(nil),        // 54: kestrel.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 55: kestrel.v1.HistoryResponse
-	(*Undone)(nil),                // 56: kestrel.v1.Undone
-	(*Unplaced)(nil),              // 57: kestrel.v1.Unplaced
-	(*OlderElsewhere)(nil),        // 58: kestrel.v1.OlderElsewhere
-	(*FeedRequest)(nil),           // 59: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 60: kestrel.v1.FeedResponse
-	(*Stretch)(nil),               // 61: kestrel.v1.Stretch
-	(*Event)(nil),                 // 62: kestrel.v1.Event
-	(*AppCall)(nil),               // 63: kestrel.v1.AppCall
-	(*AppEvent)(nil),              // 64: kestrel.v1.AppEvent
-	(*VerdictResponse)(nil),       // 65: kestrel.v1.VerdictResponse
-	(*AttestRequest)(nil),         // 66: kestrel.v1.AttestRequest
-	(*AttestResponse)(nil),        // 67: kestrel.v1.AttestResponse
-	(*SignedReceipt)(nil),         // 68: kestrel.v1.SignedReceipt
-	(*ReplicaSignature)(nil),      // 69: kestrel.v1.ReplicaSignature
-	(*Certificate)(nil),           // 70: kestrel.v1.Certificate
-	(*BalanceProof)(nil),          // 71: kestrel.v1.BalanceProof
-	(*RatesRequest)(nil),          // 72: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 73: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 74: kestrel.v1.Moment
-	nil,                           // 75: kestrel.v1.LookupResponse.ReplacedEntry
-	nil,                           // 76: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 77: google.protobuf.Timestamp
+	(*Witnessing)(nil),            // 11: kestrel.v1.Witnessing
+	(*Witness)(nil),               // 12: kestrel.v1.Witness
+	(*Amendments)(nil),            // 13: kestrel.v1.Amendments
+	(*Forecast)(nil),              // 14: kestrel.v1.Forecast
+	(*Program)(nil),               // 15: kestrel.v1.Program
+	(*Constants)(nil),             // 16: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 17: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 18: kestrel.v1.ReplicaResponse
+	(*Holder)(nil),                // 19: kestrel.v1.Holder
+	(*Disk)(nil),                  // 20: kestrel.v1.Disk
+	(*Gap)(nil),                   // 21: kestrel.v1.Gap
+	(*AccountRequest)(nil),        // 22: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 23: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 24: kestrel.v1.Account
+	(*Seat)(nil),                  // 25: kestrel.v1.Seat
+	(*ApplicationRequest)(nil),    // 26: kestrel.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 27: kestrel.v1.ApplicationResponse
+	(*Application)(nil),           // 28: kestrel.v1.Application
+	(*SeatsRequest)(nil),          // 29: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 30: kestrel.v1.SeatsResponse
+	(*DebtsRequest)(nil),          // 31: kestrel.v1.DebtsRequest
+	(*DebtsResponse)(nil),         // 32: kestrel.v1.DebtsResponse
+	(*Creditor)(nil),              // 33: kestrel.v1.Creditor
+	(*EpochRequest)(nil),          // 34: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 35: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 36: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 37: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 38: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 39: kestrel.v1.Game
+	(*Tally)(nil),                 // 40: kestrel.v1.Tally
+	(*Claim)(nil),                 // 41: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 42: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 43: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),         // 44: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),        // 45: kestrel.v1.LookupResponse
+	(*Move)(nil),                  // 46: kestrel.v1.Move
+	(*Refund)(nil),                // 47: kestrel.v1.Refund
+	(*MessageID)(nil),             // 48: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 49: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 50: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 51: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 52: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 53: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 54: kestrel.v1.Payout
+	(*Sale)(nil),                  // 55: kestrel.v1.Sale
+	(*HistoryRequest)(nil),        // 56: kestrel.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 57: kestrel.v1.HistoryResponse
+	(*Undone)(nil),                // 58: kestrel.v1.Undone
+	(*Unplaced)(nil),              // 59: kestrel.v1.Unplaced
+	(*OlderElsewhere)(nil),        // 60: kestrel.v1.OlderElsewhere
+	(*FeedRequest)(nil),           // 61: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 62: kestrel.v1.FeedResponse
+	(*Stretch)(nil),               // 63: kestrel.v1.Stretch
+	(*Event)(nil),                 // 64: kestrel.v1.Event
+	(*AppCall)(nil),               // 65: kestrel.v1.AppCall
+	(*AppEvent)(nil),              // 66: kestrel.v1.AppEvent
+	(*VerdictResponse)(nil),       // 67: kestrel.v1.VerdictResponse
+	(*AttestRequest)(nil),         // 68: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 69: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 70: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 71: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 72: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 73: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 74: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 75: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 76: kestrel.v1.Moment
+	nil,                           // 77: kestrel.v1.LookupResponse.ReplacedEntry
+	nil,                           // 78: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 79: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	77, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	14, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	13, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	12, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
-	11, // 6: kestrel.v1.StatusResponse.amendments:type_name -> kestrel.v1.Amendments
-	0,  // 7: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
-	18, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	17, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	19, // 10: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
-	22, // 11: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	23, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	26, // 13: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
-	23, // 14: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	31, // 15: kestrel.v1.DebtsResponse.creditors:type_name -> kestrel.v1.Creditor
-	34, // 16: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	12, // 17: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	14, // 18: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
-	13, // 19: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
-	37, // 20: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	37, // 21: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
-	39, // 22: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	38, // 23: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	44, // 24: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	44, // 25: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	75, // 26: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
-	74, // 27: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	46, // 28: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	51, // 29: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	45, // 30: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	74, // 31: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	51, // 32: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	51, // 33: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 34: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	74, // 35: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	74, // 36: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	74, // 37: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	74, // 38: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	74, // 39: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	74, // 40: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	53, // 41: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	52, // 42: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	46, // 43: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	52, // 44: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
-	56, // 45: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
-	62, // 46: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	61, // 47: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
-	1,  // 48: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	74, // 49: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	44, // 50: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	65, // 51: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	63, // 52: kestrel.v1.Event.app_call:type_name -> kestrel.v1.AppCall
-	46, // 53: kestrel.v1.AppCall.message:type_name -> kestrel.v1.MessageID
-	64, // 54: kestrel.v1.AppCall.events:type_name -> kestrel.v1.AppEvent
-	68, // 55: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	76, // 56: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	69, // 57: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	70, // 58: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	71, // 59: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	70, // 60: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	77, // 61: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 62: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 63: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 64: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 65: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	15, // 66: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	20, // 67: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	24, // 68: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
-	27, // 69: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	29, // 70: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
-	32, // 71: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	35, // 72: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	40, // 73: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	42, // 74: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	47, // 75: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	49, // 76: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	59, // 77: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	54, // 78: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	66, // 79: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	72, // 80: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 81: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 82: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 83: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 84: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	16, // 85: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	21, // 86: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	25, // 87: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
-	28, // 88: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	30, // 89: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
-	33, // 90: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	36, // 91: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	41, // 92: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	43, // 93: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	48, // 94: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	50, // 95: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	60, // 96: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	55, // 97: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	67, // 98: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	73, // 99: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	81, // [81:100] is the sub-list for method output_type
-	62, // [62:81] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	79, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	16, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	15, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	14, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
+	13, // 6: kestrel.v1.StatusResponse.amendments:type_name -> kestrel.v1.Amendments
+	11, // 7: kestrel.v1.StatusResponse.witnessing:type_name -> kestrel.v1.Witnessing
+	12, // 8: kestrel.v1.Witnessing.witnesses:type_name -> kestrel.v1.Witness
+	0,  // 9: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
+	20, // 10: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	19, // 11: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	21, // 12: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
+	24, // 13: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	25, // 14: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	28, // 15: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
+	25, // 16: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	33, // 17: kestrel.v1.DebtsResponse.creditors:type_name -> kestrel.v1.Creditor
+	36, // 18: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	14, // 19: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	16, // 20: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
+	15, // 21: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
+	39, // 22: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	39, // 23: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
+	41, // 24: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	40, // 25: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	46, // 26: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	46, // 27: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	77, // 28: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
+	76, // 29: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	48, // 30: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	53, // 31: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	47, // 32: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	76, // 33: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	53, // 34: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	53, // 35: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 36: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	76, // 37: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	76, // 38: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	76, // 39: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	76, // 40: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	76, // 41: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	76, // 42: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	55, // 43: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	54, // 44: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	48, // 45: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	54, // 46: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
+	58, // 47: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
+	64, // 48: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	63, // 49: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
+	1,  // 50: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	76, // 51: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	46, // 52: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	67, // 53: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	65, // 54: kestrel.v1.Event.app_call:type_name -> kestrel.v1.AppCall
+	48, // 55: kestrel.v1.AppCall.message:type_name -> kestrel.v1.MessageID
+	66, // 56: kestrel.v1.AppCall.events:type_name -> kestrel.v1.AppEvent
+	70, // 57: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	78, // 58: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	71, // 59: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	72, // 60: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	73, // 61: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	72, // 62: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	79, // 63: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 64: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 65: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 66: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 67: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	17, // 68: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	22, // 69: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	26, // 70: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
+	29, // 71: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	31, // 72: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
+	34, // 73: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	37, // 74: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	42, // 75: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	44, // 76: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	49, // 77: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	51, // 78: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	61, // 79: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	56, // 80: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	68, // 81: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	74, // 82: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 83: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 84: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 85: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 86: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	18, // 87: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	23, // 88: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	27, // 89: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	30, // 90: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	32, // 91: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
+	35, // 92: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	38, // 93: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	43, // 94: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	45, // 95: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	50, // 96: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	52, // 97: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	62, // 98: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	57, // 99: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	69, // 100: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	75, // 101: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	83, // [83:102] is the sub-list for method output_type
+	64, // [64:83] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -6936,16 +7144,16 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[18].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[20].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
-	file_ledger_proto_msgTypes[22].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[24].OneofWrappers = []any{
 		(*ApplicationRequest_Id)(nil),
 		(*ApplicationRequest_Number)(nil),
 	}
-	file_ledger_proto_msgTypes[61].OneofWrappers = []any{}
-	file_ledger_proto_msgTypes[64].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[66].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -6956,7 +7164,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,15 +61,21 @@ func (m Amend) SignedBy(t *Terms, chain ID) bool {
 func (m Amend) write(w *wire.Writer) {
 	w.U64(m.Serial)
 	w.Bytes(m.Terms)
-	wire.WriteList(w, m.Approvals, func(s Approval, w *wire.Writer) { w.B32(s.Key); w.Raw(s.Signature[:]) })
+	writeApprovals(w, m.Approvals)
 }
 
-func readAmend(r *wire.Reader) Amend {
-	return Amend{r.U64(), r.Bytes(), wire.ReadList(r, len(Key{})+ed25519.SignatureSize, func(r *wire.Reader) Approval {
+func readAmend(r *wire.Reader) Amend { return Amend{r.U64(), r.Bytes(), readApprovals(r)} }
+
+func writeApprovals(w *wire.Writer, all []Approval) {
+	wire.WriteList(w, all, func(s Approval, w *wire.Writer) { w.B32(s.Key); w.Raw(s.Signature[:]) })
+}
+
+func readApprovals(r *wire.Reader) []Approval {
+	return wire.ReadList(r, len(Key{})+ed25519.SignatureSize, func(r *wire.Reader) Approval {
 		s := Approval{Key: r.B32()}
 		r.Raw(s.Signature[:])
 		return s
-	})}
+	})
 }
 
 func (m Piece) write(w *wire.Writer) { w.Bytes(m.Data) }

@@ -115,6 +115,12 @@ func readFields(r *wire.Reader, kind Kind) Move {
 		return readTally(r)
 	case KindSettlement:
 		return Settlement{r.U64(), r.B32()}
+	case KindOutage:
+		return Outage{r.B32()}
+	case KindResume:
+		return Resume{readApprovals(r)}
+	case KindRelist:
+		return Relist{ReadWitnessStage(r), readApprovals(r)}
 	case KindAmend:
 		return readAmend(r)
 	case KindPiece:

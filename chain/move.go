@@ -59,11 +59,15 @@ const (
 	KindRoom
 	KindTally
 	KindSettlement
+	KindOutage
+	KindResume
+	KindRelist
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
 	"roll", "agreement", "amend", "piece", "hold", "deploy", "room", "tally", "settlement",
+	"outage", "resume", "relist",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -73,7 +77,7 @@ func (k Kind) Game() bool { return k >= KindClaim && !k.Fuelled() }
 
 // Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
 func (k Kind) Leaders() bool {
-	return k == KindRoll || k == KindAgreement || k == KindHold || k == KindTally || k == KindSettlement
+	return k == KindRoll || k == KindAgreement || k == KindHold || k == KindTally || k == KindSettlement || k.Witnessing()
 }
 
 // Amending reports whether moves of this kind announce terms, or supply their image. A block holds at most one.

@@ -30,7 +30,7 @@ func imports(t *testing.T, name string) map[string][]string {
 }
 
 // folders lists those of internal/, each of which may import only those before it.
-var folders = []string{"sys", "rules", "vm", "access", "ui", "replica", "validator", "provider", "setup", "lab"}
+var folders = []string{"sys", "rules", "vm", "access", "witness", "ui", "replica", "validator", "provider", "setup", "lab"}
 
 // apart lists what a folder may not import although it comes earlier.
 var apart = map[string][]string{
@@ -62,7 +62,7 @@ func TestEachFolderIsBuiltOnlyFromThoseBeforeIt(t *testing.T) {
 
 // replicaParts lists the packages of internal/replica, each of which may import only those after it.
 var replicaParts = strings.Fields(`
-	intake leader pool room
+	intake leader witnessing pool room
 	backup attest query forecast references replaced
 	supply heads uplink seatport hearing links echo
 	datadir keydir directory storedguest

@@ -38,6 +38,8 @@ type commands struct {
 	Init        initCmd        `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
 	Replica     replicaCmd     `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
 	Beacon      beaconCmd      `cmd:"" group:"operators" help:"Echo replicas' probes from another site, so that they see a flood of their uplink."`
+	Witness     witnessCmd     `cmd:"" group:"operators" help:"Keep the ledger's newest head at another site, so that payouts resume at once after a power cut."`
+	Witnesses   witnessesCmd   `cmd:"" group:"operators" help:"Name the witnesses, reissue one, or vouch in their place, as the chain's authority."`
 	Found       foundCmd       `cmd:"" group:"operators" help:"Let the replicas make the chain's first block, as its authority."`
 	Recover     recoverCmd     `cmd:"" group:"operators" help:"Let the ledger go on after most of its disks were lost, as its authority."`
 	Amend       amendCmd       `cmd:"" group:"operators" help:"Change the constants, the guest or the council of a running chain, after a notice."`

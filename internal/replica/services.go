@@ -16,6 +16,7 @@ func (r *Replica) openReadSide() {
 	r.queries = &query.Service{
 		Chain: r.chain, Name: r.name, Trial: r.trial, Constants: r.constants, BlockTime: r.blockTime,
 		Applied: r.applied, Reads: r.reads, References: r.references, Endorsers: r.seats.Endorsers, Stall: r.stalled, DisksFull: r.room.RefusingWithdrawals,
+		Witnessing: r.witnesses.Status,
 	}
 	r.receipts = attest.New(attest.Config{
 		Chain: r.chain, Trial: r.trial, Manifest: r.manifest, Replicas: r.replicas, Member: r.member,
@@ -28,7 +29,7 @@ func (r *Replica) openIntake() {
 		Chain: r.chain, Constants: r.constants, Applied: r.applied, Reads: r.reads, References: r.references, Room: r.room, Member: r.member,
 		Refused: r.metrics.refused, AnswerSeconds: r.metrics.answerSeconds, Log: r.log,
 		Leader: leader.Config{
-			BlockTime: r.blockTime, Applied: r.applied, Member: r.member, Seats: r.seats,
+			BlockTime: r.blockTime, Applied: r.applied, Member: r.member, Seats: r.seats, Witnesses: r.witnesses,
 			HeldByMajority: r.supply.HeldByMajority, Metrics: r.metrics.leader, Log: r.log,
 		},
 	}

@@ -170,7 +170,7 @@ func TestVotesOutliveALeaderButSettleNothingForAWindowAfterAPowerCut(t *testing.
 		s.startAll()
 		s.leader, s.followers = s.roles()
 		blocks := s.run(2 * votingWindow)
-		restored := heightsOf(blocks, func(r chain.Roll) bool { return r.Restored })
+		restored := heightsOf(blocks, every[chain.Outage]) // The chain has no witnesses.
 		settled := slices.DeleteFunc(heightsOf(blocks, func(chain.Settlement) bool { return true }), func(h uint64) bool { return h < restored[0] })
 		if len(settled) == 0 || settled[0] <= restored[0]+votingWindow {
 			t.Errorf("the outage is told in %v, and epochs are settled in %v", restored, settled)

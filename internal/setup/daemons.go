@@ -8,6 +8,7 @@
 //	twin1/       the same, for the seat's second validator
 //	watcher1/    config.toml  genesis/                 data/
 //	provider1/   config.toml  genesis/  provider.key   data/
+//	witness1/    config.toml            witness.key    data/
 //
 // With TLS, each also holds tls.crt, tls.key and perhaps ca.pem.
 // Beside them lie genesis/, for clients, the keys that belong on no daemon's
@@ -46,12 +47,13 @@ type Daemons struct {
 	Twins      []Listing `json:"twins,omitempty"` // Each has the seat and the key of the validator in its place.
 	Watchers   []Listing `json:"watchers,omitempty"`
 	Providers  []Listing `json:"providers,omitempty"`
+	Witnesses  []Listing `json:"witnesses,omitempty"`
 }
 
 // Listing says what one daemon is, and where it is found.
 type Listing struct {
 	Name     string `json:"name"`    // of its directory
-	Command  string `json:"command"` // replica, validator, watcher or provider
+	Command  string `json:"command"` // replica, validator, watcher, provider or witness
 	API      string `json:"api"`
 	Peer     string `json:"peer,omitempty"`      // where the other replicas reach a replica
 	SeatPort string `json:"seat_port,omitempty"` // where seats reach a replica
@@ -66,7 +68,10 @@ func (l Layout) Daemons() Daemons {
 		}
 		return listings
 	}
-	all := Daemons{list("replica", l.Replicas), list("validator", l.Validators), l.twins(), list("watcher", l.Watchers), list("provider", l.Providers)}
+	all := Daemons{list("replica", l.Replicas), list("validator", l.Validators), l.twins(), list("watcher", l.Watchers), list("provider", l.Providers), list("witness", l.Witnesses)}
+	for i := range all.Witnesses {
+		all.Witnesses[i].TLS = false // Their messages are signed.
+	}
 	for i := range all.Replicas {
 		all.Replicas[i].Peer, all.Replicas[i].SeatPort = l.Peers[i], l.SeatPorts[i]
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/witness"
 )
 
 // Layout says where a chain's daemons are to be found. Addresses are host:port.
@@ -42,6 +43,7 @@ type Layout struct {
 	Owners     []chain.Key // of their seats, in the same order
 	Watchers   []string
 	Providers  []string
+	Witnesses  []string // Their list takes the authority's key, which must be among the Secrets.
 
 	// WithTwins gives each seat a second validator. Twins has their addresses, in the same order, or none if those are not known.
 	WithTwins bool
@@ -133,6 +135,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 		w.note(client.WriteKey(filepath.Join(dir, file), secret))
 	}
 	w.writeIssued()
+	w.writeWitnesses()
 	list, err := json.MarshalIndent(w.daemons, "", "  ")
 	w.note(err)
 	w.writeFile(".", DaemonsFile, append(list, '\n'), 0o644)
@@ -173,10 +176,13 @@ func (w *writer) ownNames() []string {
 	if w.TLS != nil {
 		ofEach = append(ofEach, tlsCertFile, tlsKeyFile, CAFile)
 	}
+	if len(w.Witnesses) > 0 {
+		ofEach = append(ofEach, witnessKey, filepath.Join(CredentialsDir, witness.ListFile))
+	}
 	if w.Credentials != nil {
 		ofEach = append(ofEach, filepath.Join(CredentialsDir, keydir.KeyFile), filepath.Join(CredentialsDir, keydir.CertificateFile))
 	}
-	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Twins, w.daemons.Watchers, w.daemons.Providers) {
+	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Twins, w.daemons.Watchers, w.daemons.Providers, w.daemons.Witnesses) {
 		for _, name := range ofEach {
 			names = append(names, filepath.Join(d.Name, name))
 		}
@@ -187,7 +193,7 @@ func (w *writer) ownNames() []string {
 // freshPaths lists what Write makes, apart from whatever is there already.
 func (w *writer) freshPaths() (paths []string) {
 	names := append(w.ownNames(), DaemonsFile)
-	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Twins, w.daemons.Watchers, w.daemons.Providers) {
+	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Twins, w.daemons.Watchers, w.daemons.Providers, w.daemons.Witnesses) {
 		names = append(names, d.Name)
 	}
 	for _, name := range names {

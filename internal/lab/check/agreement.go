@@ -21,6 +21,8 @@ func (m *model) lead(e chain.Entry) *breach {
 		return broke(IllegalMove, "it has a sender, an expiry, a salt or a tip")
 	case holds:
 		return m.hold(hold)
+	case e.Move.Kind().Witnessing():
+		return m.witness(e.Move)
 	case m.votes():
 		return m.leadVoting(e.Move)
 	case e.Move.Kind() == chain.KindTally, e.Move.Kind() == chain.KindSettlement:
@@ -58,7 +60,10 @@ func (m *model) roll(move chain.Roll) *breach {
 	for _, account := range move.Absent {
 		seats[account].listed = true
 	}
-	if move.Restored {
+	if m.rolledAt = m.height; move.Restored && m.hasWitnesses() {
+		m.restoredAt = m.height
+		m.beginWait()
+	} else if move.Restored {
 		m.wary = max(m.Window, m.played().Window) + 1
 	}
 	return nil
@@ -115,7 +120,7 @@ func (m *model) endSeats(counted bool) {
 			*counter = 0
 		}
 	}
-	m.wary -= min(m.wary, step)
+	m.endWait(step)
 	for key, s := range m.seats {
 		if !m.votes() {
 			if s.listed || counted && s.silence == 0 {

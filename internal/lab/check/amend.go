@@ -84,7 +84,7 @@ func (m *model) amend(move chain.Amend) *breach {
 	case !guestMayFollow(old, next), !kernelMayFollow(old, next):
 		return broke(IllegalMove, "its guest is not allowed")
 	}
-	m.serial, m.announced, m.notice = move.Serial, next, m.UnbondBlocks
+	m.serial, m.announced, m.notice, m.noticeAdded = move.Serial, next, m.UnbondBlocks, 0
 	return nil
 }
 
@@ -153,7 +153,7 @@ func (m *model) hold(move chain.Hold) *breach {
 	case move.Action == chain.PauseNotice:
 		m.notice = max(m.notice, m.noticeAtStart, 1)
 	case move.Action == chain.RestartNotice:
-		m.notice = m.UnbondBlocks
+		m.notice, m.noticeAdded = m.UnbondBlocks, 0
 	case move.Action == chain.UpgradeTerms && len(t.Image) > 0 && t.Constants.Rules < thirdEdition:
 		m.announced, m.notice = t.inThirdEdition(), m.UnbondBlocks
 	default:

@@ -65,7 +65,7 @@ func (m *model) endBuckets(tick bool) {
 		} else if counted {
 			s.spent = min(s.spent+b.token, b.capacity())
 		}
-		if m.tokens(s) == 0 && counted {
+		if m.tokens(s) == 0 && counted && m.wary == 0 {
 			s.absence++
 		} else if m.tokens(s) > 0 && !late {
 			s.absence = 0

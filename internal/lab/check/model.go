@@ -37,6 +37,7 @@ type model struct {
 
 	heap
 	voting
+	witnesses
 
 	terms          enactments
 	announced      *terms // It is nil unless some are pending.
@@ -138,8 +139,9 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 		last: &claim{Claim: chain.Claim{End: g.Start}, confirmed: true}, byID: map[uint64]*game{}, terms: enactments{{Terms: g.Terms()}},
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
 		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
-		heap: heap{numbers: map[chain.AppID]uint32{}},
-		open: inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Key]bool{}, period: 1, bucket: g.Constants.CarrySteps,
+		witnesses: witnesses{authority: g.Authority},
+		heap:      heap{numbers: map[chain.AppID]uint32{}},
+		open:      inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Key]bool{}, period: 1, bucket: g.Constants.CarrySteps,
 	}
 	for i, a := range g.Accounts {
 		m.accounts[a.Key] = chain.Account(i)

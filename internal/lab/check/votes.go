@@ -60,13 +60,17 @@ func (m *model) leadVoting(move chain.Move) *breach {
 		}
 		b := m.roll(move)
 		if b == nil {
-			for _, s := range m.seats {
-				s.spent, s.joining = 0, false
-			}
+			m.fillBuckets()
 		}
 		return b
 	}
 	return broke(WrongAgreement, "the chain has votes")
+}
+
+func (m *model) fillBuckets() {
+	for _, s := range m.seats {
+		s.spent, s.joining = 0, false
+	}
 }
 
 func (m *model) contested() bool {

@@ -25,6 +25,7 @@ type Cluster struct {
 	Validators []*Daemon `json:"validators"`
 	Watchers   []*Daemon `json:"watchers,omitempty"`
 	Providers  []*Daemon `json:"providers,omitempty"`
+	Witnesses  []*Daemon `json:"witnesses,omitempty"`
 
 	crashes chan error
 }
@@ -48,9 +49,9 @@ func Open(dir string) (*Cluster, error) {
 	return c, err
 }
 
-// Daemons lists the replicas, the validators, the watchers and the providers.
+// Daemons lists the replicas, the validators, the watchers, the providers and the witnesses.
 func (c *Cluster) Daemons() []*Daemon {
-	return slices.Concat(c.Replicas, c.Validators, c.Watchers, c.Providers)
+	return slices.Concat(c.Replicas, c.Validators, c.Watchers, c.Providers, c.Witnesses)
 }
 
 // Addrs lists the addresses of the daemons' APIs.
@@ -96,9 +97,9 @@ func (c *Cluster) AwaitReady(ctx context.Context, daemons []*Daemon) error {
 	return nil
 }
 
-// Stop stops the replicas last.
+// Stop stops the replicas after their clients.
 func (c *Cluster) Stop() error {
-	return errors.Join(stopAll(slices.Concat(c.Validators, c.Watchers, c.Providers)), stopAll(c.Replicas))
+	return errors.Join(stopAll(slices.Concat(c.Validators, c.Watchers, c.Providers)), stopAll(c.Replicas), stopAll(c.Witnesses))
 }
 
 func stopAll(daemons []*Daemon) error {

@@ -158,7 +158,7 @@ func (s *supervisor) perform() (failures []error) {
 func (s *supervisor) boot() error {
 	ctx, cancel := context.WithTimeout(s.ctx, bootTime)
 	defer cancel()
-	for _, v := range slices.Concat(s.cluster.Validators, s.cluster.Watchers, s.cluster.Providers) {
+	for _, v := range slices.Concat(s.cluster.Witnesses, s.cluster.Validators, s.cluster.Watchers, s.cluster.Providers) {
 		if err := v.Start(); err != nil {
 			return err
 		}

@@ -182,6 +182,11 @@ func (s *stage) layOut(g gate) error {
 	layout.Watchers, addrs = addrs[:watchers], addrs[watchers:]
 	layout.Replicas, layout.Peers, layout.SeatPorts, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
 	layout.Retention = s.Ledger.Retention
+	if s.Chain.Witnessed() || slices.ContainsFunc(s.Amends, func(a scenario.Amend) bool { return a.Constants.Witnessed() }) {
+		if layout.Witnesses, err = ports.Take(3); err != nil {
+			return err
+		}
+	}
 	daemons, secrets := layout.Daemons(), slices.Concat(s.keys, s.buyers)
 	for i, d := range slices.Concat(daemons.Validators, daemons.Providers) {
 		layout.Keep(d.KeyFile(), secrets[i])

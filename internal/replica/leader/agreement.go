@@ -2,23 +2,22 @@ package leader
 
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // These are the leader's own two entries in a block of a continuous chain. The caller holds the ledger's lock.
 
-// callRoll begins a block. Operators need not say that they have put old disks back, so it tells of every outage of a majority.
+// callRoll begins a block.
 //
 // A term's first block lists only seats that are silent already, and is then no tick. So it adds to no silence, and wakes no dead seat.
-func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
+func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane, restored bool) {
 	rules := l.Applied.Ledger
 	if !rules.Constants().Continuous() {
 		return
 	}
-	now, roll := consensus.Position{Term: l.term}, chain.Roll{Height: rules.Height() + 1}
-	if lane.Restored || now.Era() != l.Applied.Era || now.Outages() != l.Applied.Outages {
+	roll := chain.Roll{Height: rules.Height() + 1}
+	if restored {
 		roll.Restored = true
 	} else if rules.Played().Voting() {
 		return // The rules see for themselves who is late.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -14,6 +15,13 @@ import (
 
 // Run builds blocks until ctx ends or the replica stops leading. No block waits for a round.
 func (l *Leader) Run(ctx context.Context) error {
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	witnesses := l.Witnesses.NewTerm()
+	calling.Go(func() { witnesses.Run(ctx) })
+
 	last := l.lastBlock()
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
@@ -37,6 +45,7 @@ func (l *Leader) Run(ctx context.Context) error {
 		cannotLeave := refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()}
 		l.Applied.Look(func(rules *ledger.Ledger) { cannotLeave = refusalsBefore(rules, cannotLeave) })
 		lane, now, refused := term.Cut(), time.Now(), false
+		heard := witnesses.Cut()
 		lane.Tick = lane.Tick && schedule.mayTick(now)
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(schedule.next()), 0).Seconds())
 		schedule.advance(now)
@@ -45,10 +54,14 @@ func (l *Leader) Run(ctx context.Context) error {
 			l.agree(d, lane.Endorsements)
 			l.settle(d, lane)
 		})
-		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
+		err := l.commitBlock(ctx, now, func(d *ledger.Draft) {
+			l.begin(d, lane, heard, now)
+			refused = l.place(d, lane)
+		})
 		if err != nil {
 			return err
 		}
+		witnesses.Committed(heard)
 		last = l.lastBlock()
 		last.Refused, last.Restored = refused, lane.Restored
 		term.Applied(last)
@@ -67,7 +80,6 @@ func (l *Leader) lastBlock() (b hearing.Block) {
 // An honest move may have been dropped as a copy of that one, so no tick is risked. The caller holds the ledger's lock.
 func (l *Leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 	rules := l.Applied.Ledger
-	l.callRoll(d, lane)
 	// A pipelined chain takes one claim of a seat in a block. An honest seat has no second, since it is asked for that only once the first is in.
 	claimed := map[chain.Key]bool{}
 	voting := rules.Played().Voting()

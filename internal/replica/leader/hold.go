@@ -3,7 +3,6 @@ package leader
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -12,9 +11,10 @@ import (
 // The caller holds the ledger's lock.
 func (l *Leader) hold(d *ledger.Draft, refused refusals) {
 	rules := l.Applied.Ledger
-	// Only a new era counts. If any outage did, each power cut would cost an amendment its whole notice.
-	newEra := consensus.Position{Term: l.term}.Era() != l.Applied.Era
-	action, due := holdFor(rules, newEra, refused)
+	// Before edition 5 only a new era counts. From then on the rules see to an outage, unless the chain is hourly and so has no witnesses.
+	outage, newEra := l.sinceLastBlock()
+	c := rules.Constants()
+	action, due := holdFor(rules, newEra || outage && c.Has(chain.Witnesses) && !c.Witnessed(), refused)
 	if !due {
 		return
 	}

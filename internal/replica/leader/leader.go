@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/replica/witnessing"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -25,6 +26,7 @@ type Config struct {
 	Applied   *applied.Chain
 	Member    *consensus.Member
 	Seats     *seatport.Port
+	Witnesses *witnessing.Service
 	// HeldByMajority is the newest epoch whose state may be recorded, or 0.
 	HeldByMajority func() uint64
 	Room           *room.Guard

@@ -14,9 +14,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 )
 
-// leastOutage is how late a block must be to begin a new run though no boot gate saw an outage. Images that include
+// LeastOutage is how late a block must be to begin a new run though no boot gate saw an outage. Images that include
 // memory pass no gate, so the time that they lost is their only trace. An election takes far less.
-const leastOutage = 10 * time.Second
+const LeastOutage = 10 * time.Second
 
 // blocks is those that a replica keeps.
 type blocks struct {
@@ -83,7 +83,7 @@ func (b blocks) extended(l api.Lineage, most uint64) (api.Lineage, error) {
 			var at uint64
 			at, err = b.timeOf(from)
 			r := last(l)
-			if len(l) == 0 || from == first && r.Outages != position.Outages() || at < r.Ended || at-r.Ended > uint64((b.blockTime+leastOutage).Milliseconds()) {
+			if len(l) == 0 || from == first && r.Outages != position.Outages() || at < r.Ended || at-r.Ended > uint64((b.blockTime+LeastOutage).Milliseconds()) {
 				l = append(l, api.Run{First: from, Began: at, Era: position.Era(), Outages: position.Outages()})
 			}
 			l[len(l)-1].Last, l[len(l)-1].Ended = from, at

@@ -55,7 +55,7 @@ func family(random *rand.Rand) (all []history) {
 		case 1:
 			term = (term>>10 + 1) << 10
 		default:
-			now += uint64(leastOutage.Milliseconds()) + 1
+			now += uint64(LeastOutage.Milliseconds()) + 1
 		}
 	}
 	return all

@@ -44,6 +44,8 @@ type Service struct {
 	Endorsers func() (epoch uint64, owners []chain.Key)
 	Stall     func() error
 	DisksFull func() bool // See forecast.Observed.
+	// Witnessing describes the witnesses of a ledger whose lock is held.
+	Witnessing func(*ledger.Ledger) *api.Witnessing
 
 	streams   atomic.Int64
 	game      describedGames
@@ -93,6 +95,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
 		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), l.Constants().AccountPrice(l.Accounts())
 		describeTerms(l, answer)
+		answer.Witnessing = q.Witnessing(l)
 		answer.Applications, answer.CellsSold = l.Applications(), l.CellsSold()
 		now := q.forecast(l)
 		answer.Alarm, answer.Forecast = now.Alarm(), now.OfNewWithdrawal().Describe()

@@ -35,6 +35,9 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 	if used.agreed != nil || used.settled {
 		return nil, chain.Malformed
 	}
+	if move.Kind().Witnessing() {
+		return checkWitnessing(v, used, move)
+	}
 	if m, ok := move.(chain.Hold); ok {
 		return checkHold(v, used, m)
 	}
@@ -51,7 +54,7 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 
 // checkRoll takes only seats that the last block left, so one that is taken in this block is awake.
 func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
-	if used.moves > 0 || used.amended || used.held || len(used.voters) > 0 || used.roll.Height > 0 || m.Height != v.Height()+1 {
+	if used.pastRoll() || used.roll.Height > 0 || m.Height != v.Height()+1 {
 		return nil, chain.Malformed
 	}
 	if m.Restored == (len(m.Absent) > 0) || !m.Restored && v.Played().Voting() {
@@ -64,7 +67,9 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	}
 	return func(d *Draft) {
 		d.used.roll = m
-		if m.Restored {
+		if m.Restored && d.l.constants.Witnessed() {
+			d.beginWait()
+		} else if m.Restored {
 			d.l.wary = d.l.longerWindow() + 1 // This block's own tick is no part of the window.
 			d.fillBuckets()
 		}
@@ -72,8 +77,13 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 }
 
 // WaryTicks is for how many more ticks no agreement is taken, because the ledger may have been restored.
-// Nobody can end that wait sooner. See journal/bugs/bug-2420-a-thief-vouched.md.
+// No seat can end that wait sooner (journal/bugs/bug-2420-a-thief-vouched.md). From edition 5 on, witnesses can.
 func (l *Ledger) WaryTicks() uint64 { return l.wary }
+
+// pastRoll reports whether the block has any entry but a roll.
+func (u usage) pastRoll() bool {
+	return u.moves > 0 || u.amended || u.held || len(u.voters) > 0 || u.witnessing != nil
+}
 
 func (u usage) absent(a chain.Account) bool {
 	_, listed := slices.BinarySearch(u.roll.Absent, a)
@@ -140,7 +150,7 @@ func checkAgreement(v view, used usage, m chain.Agreement) (effect, chain.Reason
 // It also stays while it has lost places, which a newcomer to its seat would otherwise get afresh.
 func (d *Draft) ageSeats(heard uint64) {
 	l := d.l
-	l.wary -= min(l.wary, heard)
+	d.countWait(heard)
 	for _, was := range l.seats {
 		seat := was
 		seat.Unbonded = 0

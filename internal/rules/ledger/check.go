@@ -60,6 +60,11 @@ type view interface {
 	oldestClaim(chain.Span) (claim int, ok bool)
 	Endorsement(chain.Span) chain.Endorsement
 	WaryTicks() uint64
+	WaitIsOpen() bool
+	WaitIsFirm() bool
+	WitnessStage() chain.WitnessStage
+	Incarnation() chain.Incarnation
+	Authority() chain.Key
 	InputsOf(epoch uint64) chain.Hash
 	standings() standings
 	Settlement() (_ chain.Settlement, due bool)
@@ -93,6 +98,8 @@ type usage struct {
 	agreed   *int            // the claim that the block's agreement is for; no entry may follow that
 	voters   []chain.Account // the seats that have voted
 	settled  bool            // It has a settlement, which only pages and settlements may follow.
+
+	witnessing chain.Move // its outage, resume or relist, or nil
 }
 
 // check returns the effect of adding a move to a block, or the reason to refuse it.

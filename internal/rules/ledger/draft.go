@@ -127,6 +127,7 @@ func (d *Draft) endBlock() *chain.Block {
 		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded, Tick: tick,
 	}
 	l.recent.end(l.head)
+	d.noteIncarnation()
 	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}
 }
 

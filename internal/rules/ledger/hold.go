@@ -21,7 +21,7 @@ func checkHold(v view, used usage, m chain.Hold) (effect, chain.Reason) {
 			l.noticeLeft = max(l.noticeLeft, d.before.noticeLeft, 1)
 			return
 		}
-		l.noticeLeft = l.constants.UnbondBlocks
+		l.noticeLeft, l.noticeAdded = l.constants.UnbondBlocks, 0
 		if m.Action == chain.UpgradeTerms {
 			next := *l.pending
 			next.terms = next.terms.UpgradedByHold()

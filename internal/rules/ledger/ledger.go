@@ -29,6 +29,8 @@ type Ledger struct {
 	first *chain.Terms // those of the genesis
 	file  []byte       // of its guest
 
+	authority chain.Key
+
 	counters
 	accounts  *accounts
 	seats     map[chain.Account]Seat
@@ -55,6 +57,7 @@ type counters struct {
 	debts  debts
 	pace
 	voteClock
+	witnessing
 	amendments
 	kernelCounters
 	constants chain.Constants // those of the open epoch
@@ -70,7 +73,7 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	l := &Ledger{
-		id: g.ID(), judge: judge, first: g.Terms(), file: g.Guest,
+		id: g.ID(), judge: judge, first: g.Terms(), file: g.Guest, authority: g.Authority,
 		counters:  counters{state: g.Start, constants: g.Constants, amendments: amendments{enacted: []enacted{{terms: g.Terms()}}}},
 		accounts:  &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:     map[chain.Account]Seat{},

@@ -103,6 +103,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(votesSection, l.writeVotes)
 	tail.Section(formerFeesSection, l.writeFormerFees)
 	tail.Section(debtsSection, l.writeDebts)
+	tail.Section(witnessesSection, l.writeWitnessing)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -155,7 +156,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if r.B32() != l.id {
 		return nil, errors.New("the snapshot is of another chain")
 	}
-	next := &Ledger{id: l.id, first: l.first, file: l.file, judge: l.judge, gameByID: map[uint64]*dispute{}}
+	next := &Ledger{id: l.id, first: l.first, file: l.file, authority: l.authority, judge: l.judge, gameByID: map[uint64]*dispute{}}
 	next.counters = readCounters(r)
 	next.enacted = []enacted{{terms: l.first}}
 	next.seats = map[chain.Account]Seat{}
@@ -197,7 +198,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,
 		unbondingSection:    next.readLaterUnbonding,
 		unrefundableSection: next.readUnrefundable, applicationsSection: next.readApplications,
-		votesSection: next.readVotes,
+		votesSection: next.readVotes, witnessesSection: next.readWitnessing,
 	})
 	err := r.Done()
 	if err == nil {

@@ -57,7 +57,7 @@ func (d *Draft) chargeSeats(tick bool) {
 			seat.Silent++
 		}
 		switch elector := seat.Elector(b); {
-		case !elector && counted:
+		case !elector && counted && l.wary == 0: // In a wait, it may be empty only because the disks are old.
 			seat.Absent++
 		case elector && !late:
 			seat.Absent = 0

@@ -129,6 +129,7 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 		fmt.Fprintf(&text, "; withdrawals or refunds are still to be paid in %v", s.UnpaidEpochs)
 	}
 	fmt.Fprintf(&text, "\nEscrow   %s, for %d accounts\n", phrase.Dollars(s.Escrow), s.Accounts)
+	text.WriteString(describeWitnessing(s))
 	if s.Debts > 0 {
 		fmt.Fprintf(&text, "Debts    %s is owed, and not paid; kestrel debts says to whom\n", phrase.Dollars(s.Debts))
 	}
