@@ -51,14 +51,14 @@ func TestTheClockStandsWhileTheProbesAreSilent(t *testing.T) {
 	b.expectRound(roundTime)
 }
 
-// The seat has heard that the first epoch is confirmed, so its new line backs only the second.
+// The seat has heard that two epochs are confirmed, so its new line backs only the third.
 func TestNoRoundCountsOnACallThatANewLineCannotFollow(t *testing.T) { // bug 3260
 	b := newTable(t)
-	b.called(1, pipeline(5, 5))
-	b.confirm(1)
-	l := b.connectWith(honest, executed(2, 2))
+	b.called(1, pipeline(5, 5, 5))
+	b.confirm(2)
+	l := b.connectWith(honest, executed(3, 3))
 	b.passWith(time.Second, func(s *Sweep) { s.JustOpened = true })
-	if answered := b.playOut(l, 1); answered < 5 && b.untilDone() < never {
+	if answered := b.playOut(l, 2); answered < 5 && b.untilDone() < never {
 		t.Errorf("the round counts, though the seat was asked for %d of its 5 moves", answered)
 	}
 	if reports := sentOf[Report](b); !reports[len(reports)-1].Void {

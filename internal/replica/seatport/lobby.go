@@ -127,7 +127,7 @@ func steer(common net.Listener, badges []seatwire.Badge, useCookies bool) error 
 func (l *lobbies) watchCrowd(now time.Time) error {
 	waiting, room := queueOf(l.common)
 	if waiting >= crowd {
-		l.Port.crowded.Store(true)
+		l.crowded.Store(true)
 	}
 	crowded := !l.crowdedAt.IsZero()
 	switch {
