@@ -232,3 +232,54 @@ func TestAWaitEndsOnlyOnceCallsCouldGetIn(t *testing.T) {
 		}
 	}
 }
+
+// These are the cases of TestOnlyLossToMostFollowersIsAJam. A flood of one second voids the rounds until the seats are back.
+func TestOnlyLossToMostPeersVoidsTheRoundsOfAReplicaThatRecalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost        func(int, time.Duration) bool
+		least, most time.Duration
+	}{
+		"two peers are dead":              {func(f int, _ time.Duration) bool { return f < 2 }, 0, 0},
+		"two lose half":                   {func(f int, at time.Duration) bool { return f < 2 && at/time.Microsecond%2 == 0 }, 0, 0},
+		"the others also lose 1 in 50":    {func(f int, at time.Duration) bool { return f < 2 || at/time.Microsecond%50 == 49 }, 0, 0},
+		"one shares its site":             {func(f int, _ time.Duration) bool { return f > 0 }, 18000 * ms, never},
+		"pulses take a tenth of the time": {func(_ int, at time.Duration) bool { return at%(200*ms) < 20*ms }, 16000 * ms, never},
+		"a flood lasts for a second":      {func(_ int, at time.Duration) bool { return at < time.Second }, recallTakes - sweep, recallTakes + 2*sweep},
+	} {
+		got := recallFor(20*time.Second, lostIf(c.lost))
+		if got.void < c.least || got.void > c.most || c.most == 0 && (len(got.rounds) < 15 || len(got.hangUps) > 0) {
+			t.Errorf("%s: rounds are void for %v, %d count, and it hangs up at %v", name, got.void, len(got.rounds), got.hangUps)
+		}
+	}
+}
+
+func TestShortBurstsVoidNoRoundAndBringNoRecall(t *testing.T) { // bug 1140
+	for burst, period := range map[time.Duration]time.Duration{130 * ms: 3500 * ms, 200 * ms: 6500 * ms} {
+		got := recallFor(time.Minute, lostIf(func(_ int, at time.Duration) bool { return at < 3*time.Second || at%period < burst }))
+		for round := got.firstAfter(20 * time.Second); round.to < 58*time.Second; {
+			next := got.firstAfter(round.to)
+			if next.from != round.to || next.to-next.from > roundTime+burst || len(got.hangUps) > 0 {
+				t.Fatalf("with a burst of %v in each %v, the round %v is followed by %v, and it hangs up at %v", burst, period, round, next, got.hangUps)
+			}
+			round = next
+		}
+	}
+}
+
+// As in TestNoFloodHidesBetweenTheProbesOfFollowersThatRest, two peers have been slow, or have been made to back off.
+func TestNoFloodEscapesARecallBetweenTheProbesOfPeersThatRest(t *testing.T) {
+	for start := 4 * time.Second; start < 16*time.Second; start += 1700 * ms {
+		for _, rest := range []time.Duration{150 * ms, never} {
+			flood := span{start, start + 500*ms}
+			got := recallFor(flood.to+4*time.Second, func(peer int, at time.Duration) time.Duration {
+				if peer < 2 && within(at, span{time.Second, 3500 * ms}) {
+					return rest
+				}
+				return ownCuts(flood)(peer, at)
+			})
+			if round := got.firstAfter(start + 340*ms); len(got.hangUps) != 1 || !within(round.from, span{flood.to + recallTakes, flood.to + 2*time.Second}) {
+				t.Errorf("after the flood %v it hangs up at %v, and the round %v counts", flood, got.hangUps, round)
+			}
+		}
+	}
+}
