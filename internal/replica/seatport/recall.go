@@ -36,7 +36,7 @@ func (l *loop) watchCalls(now time.Time, s hearing.Sweep) {
 
 // hangUpOnPlayers leaves the downloads, for which no clock runs. A seat whose reset is lost calls again for the silence.
 func (l *loop) hangUpOnPlayers() {
-	l.Counts.Recalls.Add(1)
+	l.Counts.Jams.Add(1)
 	l.Log.Info("the link lost all packets for a moment, so the seats are to call again", "connections", l.Counts.Playing.Load())
 	l.Host.ExpectCalls()
 	l.eachPlayer(func(*playerConn) error { return errGone })
