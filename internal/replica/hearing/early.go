@@ -78,11 +78,7 @@ func (h *Hearer) askEarly(seats []*Seat) {
 		return
 	}
 	provers := slices.DeleteFunc(slices.Clone(seats), func(s *Seat) bool {
-		if s.turn.round != h.round.number || s.turn.line == nil || s.turn.askedEarly || s.provedIn < e.provedSince {
-			return true
-		}
-		voted, _ := s.turn.line.backing.Vote.On(e.epoch)
-		return voted.End != e.end
+		return s.turn.round != h.round.number || s.turn.early != nil || s.provedIn < e.provedSince || !slices.ContainsFunc(s.lines, e.votedOn)
 	})
 	if len(provers) == 0 {
 		return
@@ -92,17 +88,39 @@ func (h *Hearer) askEarly(seats []*Seat) {
 	e.provedSince = provers[0].provedIn + 1
 	shares := slices.Collect(slices.Chunk(votes.NextPages, earlyShare))
 	for i, s := range provers[:min(len(provers), earlyProvers*len(shares))] {
-		s.turn.early, s.turn.askedEarly = shares[i%len(shares)], true
+		s.turn.early = shares[i%len(shares)]
 	}
 }
 
+// votedOn reports whether a line has brought a vote for the end of these pages.
+func (e *earlyPages) votedOn(l *Line) bool {
+	voted, _ := l.backing.Vote.On(e.epoch)
+	return voted.End == e.end
+}
+
+// provesEarly reports whether a line is to be asked for its seat's share. That goes for one line of each twin, so that a chain
+// with few seats pays no later if one of the two fails just after its vote.
+func (h *Hearer) provesEarly(l *Line) bool {
+	const twins = 2
+	t := &l.seat.turn
+	if slices.Contains(t.earlyLines, l) {
+		return true
+	}
+	same := func(other *Line) bool { return other != nil && other != l && other.process == l.process }
+	if t.early == nil || h.lead == nil || !h.lead.early.votedOn(l) || len(t.earlyLines) == twins || same(t.line) || slices.ContainsFunc(t.earlyLines, same) {
+		return false
+	}
+	t.earlyLines, l.early = append(t.earlyLines, l), t.early
+	return true
+}
+
 // putEarly stays within the reach, since the next turn's first questions wait behind these.
-func (h *Hearer) putEarly(t *turn) {
-	for ; len(t.early) > 0 && t.line.owed+chain.MaxMoveSize <= reach; t.early = t.early[1:] {
-		name := chain.NameOf(chain.PayPage{Epoch: h.call.Votes.Confirmed + 1, Number: t.early[0]})
-		h.put(t.line, seatwire.Question{Move: name}, chain.MaxMoveSize)
-		t.line.asked[len(t.line.asked)-1].early = true
-		t.earlyOwing++
+func (h *Hearer) putEarly(l *Line) {
+	for ; h.provesEarly(l) && len(l.early) > 0 && l.owed+chain.MaxMoveSize <= reach; l.early = l.early[1:] {
+		name := chain.NameOf(chain.PayPage{Epoch: h.call.Votes.Confirmed + 1, Number: l.early[0]})
+		h.put(l, seatwire.Question{Move: name}, chain.MaxMoveSize)
+		l.asked[len(l.asked)-1].early = true
+		l.earlyOwing++
 	}
 }
 

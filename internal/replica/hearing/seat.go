@@ -28,10 +28,12 @@ type Seat struct {
 	Owner   chain.Key
 	Playing chain.Key // Every line has proved this key.
 
-	lines  []*Line // There are at most seatwire.MaxPlaying.
-	turn   turn
-	failed *uint32 // The last turn that failed was this process's. It is nil if none has.
-	called bool    // It has had a line to this replica.
+	lines    []*Line // There are at most seatwire.MaxPlaying.
+	turn     turn
+	failed   *uint32 // The last turn that failed was this process's. It is nil if none has.
+	failedIn int     // That turn was in this round.
+	rebacked bool    // A line has sent a backing since the queue was last put in order; see twins.go.
+	called   bool    // It has had a line to this replica.
 
 	namedUntil time.Duration // Reports name it as connected until then.
 	endorsedIn int           // An endorsement of one of its lines was last checked in this round.
@@ -45,10 +47,16 @@ type Line struct {
 	process   uint32 // The validator drew this number at its start.
 	backing   seatwire.Backing
 	hasBacked bool    // It has sent a backing, if only of nothing.
+	backedIn  int     // Its seat's last turn was in this round when it sent the newest.
 	backings  int     // It may send this many more, and never more than seatwire.MaxBackings.
 	asked     []asked // These are its unanswered questions, oldest first.
 	owed      int     // Their largest answers take this many bytes in frames.
 	missed    bool    // Its next head is to say so.
+
+	// It is yet to be asked for these pages, if its seat's turn lists it; see early.go.
+	early      []uint32
+	earlyOwing int
+	askedIn    int // It was last sent questions in this round.
 
 	// These are what Hearer.backed has worked out for a call.
 	nodesOf *listing
@@ -106,7 +114,7 @@ func (l *Line) Disconnect() {
 	if t := &l.seat.turn; t.line == l {
 		t.line = nil
 		if t.failed() || !t.finished() {
-			l.seat.failed = new(l.process)
+			l.seat.failed, l.seat.failedIn = new(l.process), t.round
 		}
 	}
 }
@@ -119,7 +127,7 @@ func (l *Line) leaveQueue() {
 func (s *Seat) choose(fit func(*Line) bool) *Line {
 	if last := s.turn.line; last != nil && s.turn.failed() {
 		last.leaveQueue()
-		s.lines, s.failed = append(s.lines, last), new(last.process)
+		s.lines, s.failed, s.failedIn = append(s.lines, last), new(last.process), s.turn.round
 	}
 	s.turn.line = nil
 	return s.first(fit)
@@ -157,9 +165,14 @@ func (l *Line) Back(b seatwire.Backing) error {
 	l.backings--
 	b.Epochs = continued(l.backing.Epochs, b.Epochs)
 	l.backing, l.nodesOf, l.hasBacked = b, nil, true
+	l.backedIn, l.seat.rebacked = l.seat.turn.round, true
+	l.goFirst()
+	return nil
+}
+
+func (l *Line) goFirst() {
 	l.leaveQueue()
 	l.seat.lines = slices.Insert(l.seat.lines, 0, l)
-	return nil
 }
 
 // Expects is the length of the longest answer that the line may send next.

@@ -46,11 +46,9 @@ type turn struct {
 	parts                  []parts.ID // These are yet to be asked for.
 	partCredit, partsOwing int        // Both count parts. One that the seat itself supplies earns credit, since a seat may lack some.
 
-	early      []uint32 // These pages are yet to be asked for; see early.go.
-	earlyOwing int
-	askedEarly bool
+	early      []uint32 // This is the seat's share of the early pages, or nil; see early.go.
+	earlyLines []*Line  // These are asked for it.
 
-	begun  bool // Some question has been asked.
 	late   bool // The clock was already running when it began.
 	passed bool
 	missed bool // The round ended before it did.
@@ -86,6 +84,7 @@ func (h *Hearer) lineFor(s *Seat, common func() *turn) *Line {
 	if last := s.turn.line; last != nil && h.lags(last) {
 		s.turn.missed = true
 	}
+	h.shareTurns(s)
 	line := s.choose(func(l *Line) bool { return len(h.call.Games) == 0 || len(h.backed(l)) > 0 })
 	if line != nil || !h.call.Continuous {
 		return line
@@ -183,26 +182,34 @@ func (h *Hearer) at(t *turn, i int) worklist.Slot {
 // Ask returns the questions to send on a line now, of which there may be none.
 func (h *Hearer) Ask(l *Line) (ask seatwire.Ask) {
 	t := &l.seat.turn
-	if t.round != h.round.number || t.line != l || h.overdue(l) {
+	if t.round != h.round.number || h.overdue(l) {
 		return ask
 	}
 	before := len(l.asked)
-	if t.claim.Kind != 0 {
-		h.put(l, seatwire.Question{Move: t.claim}, worklist.Weight(h.Constants, t.claim))
-		t.claim, t.owed = chain.Name{}, t.owed+1
-	}
-	h.askMoves(t)
-	if t.finished() {
-		h.putEarly(t)
-		h.askParts(t)
+	if t.line == l {
+		h.askInTurn(t)
+	} else {
+		h.putEarly(l)
 	}
 	for _, q := range l.asked[before:] {
 		ask.Questions = append(ask.Questions, q.Question)
 	}
 	if len(ask.Questions) > 0 {
-		ask.Begins, t.begun = !t.begun, true
+		ask.Begins, l.askedIn = l.askedIn != h.round.number, h.round.number
 	}
 	return ask
+}
+
+func (h *Hearer) askInTurn(t *turn) {
+	if t.claim.Kind != 0 {
+		h.put(t.line, seatwire.Question{Move: t.claim}, worklist.Weight(h.Constants, t.claim))
+		t.claim, t.owed = chain.Name{}, t.owed+1
+	}
+	h.askMoves(t)
+	if t.finished() {
+		h.putEarly(t.line)
+		h.askParts(t)
+	}
 }
 
 func (h *Hearer) put(l *Line, q seatwire.Question, weight int) {
@@ -246,7 +253,7 @@ func (h *Hearer) askParts(t *turn) {
 	if !h.call.Idle() || h.call.Continuous {
 		most = reach / parts.MaxSize
 	}
-	for len(t.parts) > 0 && t.partCredit > 0 && t.partsOwing < most && t.earlyOwing == 0 {
+	for len(t.parts) > 0 && t.partCredit > 0 && t.partsOwing < most && t.line.earlyOwing == 0 {
 		i, last := h.Random.IntN(len(t.parts)), len(t.parts)-1
 		id := t.parts[i]
 		t.parts[i] = t.parts[last]
@@ -269,7 +276,7 @@ func (h *Hearer) Answer(l *Line, answer []byte) error {
 		t = new(turn) // Its turn is over, but the answer may still be of use.
 	}
 	if q.early {
-		t.earlyOwing--
+		l.earlyOwing--
 		h.takeEarly(l.seat, q.Move, answer)
 		return nil
 	}
