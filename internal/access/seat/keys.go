@@ -34,6 +34,9 @@ func (c *Client) HoldNext(secret ed25519.PrivateKey) {
 	if !secret.Equal(c.keys.next) {
 		c.keys.next = secret
 		c.caller.Hold(c.keys.all()...)
+		if b, _ := c.backing.Get(); b.Vote.Valid() && secret != nil && !secret.Equal(c.keys.admitted) {
+			c.backing.Set(b) // It is sent again, with that key's signature too.
+		}
 	}
 }
 
@@ -66,6 +69,9 @@ func (c *Client) noteAdmitted(playing chain.Key) ed25519.PrivateKey {
 // backingFor returns the backing as a link must send it, which is signed with the key that its replica admitted. It is called with the lock held.
 func (c *Client) backingFor(l *link) (seatwire.Backing, <-chan struct{}) {
 	b, changed := c.backing.Get()
+	if next := c.keys.next; b.Vote.Valid() && next != nil && !next.Equal(l.secret) {
+		b.NextKeyVote = seatwire.NextKeyVote{Key: chain.KeyOf(next), Signature: b.Vote.Sign(c.config.Chain, next)}
+	}
 	if l.secret == nil || l.secret.Equal(c.keys.first) {
 		return b, changed
 	}

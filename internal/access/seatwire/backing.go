@@ -21,15 +21,21 @@ type SignedVote struct {
 	Signature chain.Signature
 }
 
+// NextKeyVote is the signature of a backing's vote by the key that the seat's owner may name next. The zero NextKeyVote is none.
+type NextKeyVote struct {
+	Key       chain.Key
+	Signature chain.Signature
+}
+
 // These are the sections of a backing.
-const sectionEpochs, sectionEndorsement, sectionSetups, sectionVote = 1, 2, 3, 4
+const sectionEpochs, sectionEndorsement, sectionSetups, sectionVote, sectionNextKey = 1, 2, 3, 4, 5
 
 const (
 	executedSize = 3 * 32
 	setupRunSize = 1 + 8
 	// backingSectionsSize is what the sections take, apart from the epochs themselves.
 	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize) + (1 + 4 + 4 + MaxNodes*setupRunSize) +
-		(1 + 4 + chain.MaxVoteSize + ed25519.SignatureSize)
+		(1 + 4 + chain.MaxVoteSize + ed25519.SignatureSize) + (1 + 4 + ed25519.PublicKeySize + ed25519.SignatureSize)
 )
 
 // Backs reports whether b backs anything in the game of the oldest pending epoch.
@@ -102,6 +108,9 @@ func (b Backing) writeSections(w *wire.Writer) {
 	if v := b.Vote; v.Valid() {
 		w.Section(sectionVote, func(w *wire.Writer) { v.Write(w); w.Raw(v.Signature[:]) })
 	}
+	if next := b.NextKeyVote; next != (NextKeyVote{}) {
+		w.Section(sectionNextKey, func(w *wire.Writer) { w.B32(next.Key); w.Raw(next.Signature[:]) })
+	}
 }
 
 func (b *Backing) readSections(r *wire.Reader) {
@@ -123,6 +132,12 @@ func (b *Backing) readSections(r *wire.Reader) {
 			}
 		},
 		sectionSetups: b.readSetups,
+		sectionNextKey: func(r *wire.Reader) {
+			b.NextKeyVote.Key = r.B32()
+			if r.Raw(b.NextKeyVote.Signature[:]); b.NextKeyVote == (NextKeyVote{}) {
+				r.Fail()
+			}
+		},
 		sectionVote: func(r *wire.Reader) {
 			b.Vote.Vote = chain.ReadVote(r)
 			if r.Raw(b.Vote.Signature[:]); !b.Vote.Valid() {

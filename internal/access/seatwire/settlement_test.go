@@ -13,6 +13,7 @@ import (
 func longestBacking() seatwire.Backing {
 	b := seatwire.Backing{Endorsement: seatwire.Endorsement{Epoch: 7, Signature: chain.Signature{1}}}
 	b.Vote = seatwire.SignedVote{Vote: chain.Vote{First: 7, Start: chain.StateRoot{4}}, Signature: chain.Signature{5}}
+	b.NextKeyVote = seatwire.NextKeyVote{Key: chain.Key{6}, Signature: chain.Signature{7}}
 	for i := range byte(seatwire.MaxNodes) {
 		b.Vote.Epochs = append(b.Vote.Epochs, chain.VotedEpoch{Inputs: chain.Hash{i}, End: chain.StateRoot{6}})
 		b.Epochs = append(b.Epochs, worklist.Executed{Epoch: 7 + uint64(i), Start: chain.StateRoot{i}, Inbox: chain.Hash{2}, Span: chain.Span{3}, Setup: 1 + uint64(i)})

@@ -95,6 +95,8 @@ type Entry struct {
 	Move chain.Move
 	// Playing is set for a claim or a vote, which is to be dropped if the seat has had its key replaced since.
 	Playing chain.Key
+	// ByNextKey marks a vote whose key the seat does not have yet, and whose signature has not been checked. See Seat.NextKeyVotes.
+	ByNextKey bool
 }
 
 // Cut takes the moves for the next block off the queue. A tick leaves none behind. Blocks never wait for a round.
@@ -107,7 +109,7 @@ func (h *Hearer) Cut() Lane {
 	taken := h.laneHolds(l.queue, lane.Tick)
 	for _, m := range l.queue[:taken] {
 		m.placed = true
-		if e := (Entry{m.Seat, m.Move.Move, m.playing}); m.isVote() {
+		if e := (Entry{Seat: m.Seat, Move: m.Move.Move, Playing: m.playing}); m.isVote() {
 			lane.Votes = append(lane.Votes, e)
 		} else {
 			lane.Entries = append(lane.Entries, e)

@@ -17,7 +17,7 @@ import (
 //
 // A block takes one vote from each seat, so the vote that goes furthest is tried first.
 func (l *Leader) tally(d *ledger.Draft, votes []hearing.Entry) (refused bool) {
-	for _, same := range groupVotes(votes) {
+	for _, same := range groupVotes(slices.DeleteFunc(slices.Clone(votes), l.uselessNextKey)) {
 		m := chain.Tally{Vote: voteOf(same[0])}
 		wants := d.Wants(m.Vote)
 		for _, e := range same {
@@ -36,6 +36,16 @@ func (l *Leader) tally(d *ledger.Draft, votes []hearing.Entry) (refused bool) {
 		}
 	}
 	return refused
+}
+
+// uselessNextKey reports whether a vote is by a next key that the owner has not named, or is forged. Only a rekey can cause a signature to be checked.
+func (l *Leader) uselessNextKey(e hearing.Entry) bool {
+	if !e.ByNextKey {
+		return false
+	}
+	rules := l.Applied.Ledger
+	seat, _ := rules.Seat(e.Seat)
+	return seat.Playing != e.Playing || !voteOf(e).Verify(rules.ID(), e.Playing, e.Move.(chain.Tally).Signers[0].Signature)
 }
 
 func voteOf(e hearing.Entry) chain.Vote { return e.Move.(chain.Tally).Vote }
