@@ -60,7 +60,7 @@ func TestMovesAreSavedOnceAndSoonWhenTheLeaderIsLost(t *testing.T) {
 		within time.Duration
 		strike func(*cluster, *member)
 	}{
-		{"stopped", 2700 * time.Millisecond, func(_ *cluster, m *member) { m.stop() }},
+		{"stopped", 2400 * time.Millisecond, func(_ *cluster, m *member) { m.stop() }},
 		{"silent", 4500 * time.Millisecond, func(c *cluster, m *member) { c.silence(m) }},
 		{"silent for a while", 4500 * time.Millisecond, func(c *cluster, m *member) {
 			c.silence(m)
