@@ -8,9 +8,20 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/corewait"
 )
 
-// These read what Linux says of its scheduler. On another system they find no idle time.
+// These read what Linux says of its scheduler. On another system they find that nobody has waited.
+
+// waitsOf looks at each thread of some processes.
+func waitsOf(pids ...int) waits {
+	w := waits{}
+	for thread, waited := range corewait.ByThread(pids...) {
+		w[thread] = waited.Time
+	}
+	return w
+}
 
 // idleTime is how long some cores have had nothing to run, in all.
 func idleTime(cores []int) (idle time.Duration) {

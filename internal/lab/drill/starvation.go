@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
-	"github.com/kestrel-bridge/kestrel/internal/sys/corewait"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -102,8 +101,8 @@ func (s *supervisor) watchStarvation() error {
 		}
 		leader := s.replicas[s.leading()].PID()
 		s.frozenLeader.sample(leader, now.at.Sub(last.at))
-		s.starvedLeader.sample(last.at, now.at, corewait.ByThread(leader), share)
-		s.starvedHonest.sample(last.at, now.at, corewait.ByThread(honest...), share)
+		s.starvedLeader.sample(last.at, now.at, waitsOf(leader), share)
+		s.starvedHonest.sample(last.at, now.at, waitsOf(honest...), share)
 	}
 	return nil
 }

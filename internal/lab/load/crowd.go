@@ -58,10 +58,7 @@ func (c *crowd) insist(ctx context.Context, w *record.Writer, via int, envelope 
 	stride := failover.Stride(len(c.replicas), uint64(via/len(c.replicas)))
 	for tries := 1; ; tries++ {
 		c.greeter.awaitCore()
-		try, end := ctx, func() {}
-		if tries == 1 && len(c.replicas) > 1 {
-			try, end = c.hedged(ctx, via+stride, via+2*stride, blockTime)
-		}
+		try, end := c.watched(ctx, via+tries*stride, via+(tries+1)*stride, blockTime)
 		receipt, err := c.submit(try, w, via+tries*stride, envelope, due)
 		end()
 		switch {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,18 +18,13 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kestrel-bridge/kestrel/internal/sys/corewait"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 )
 
 // NewRegistry returns a registry that holds the metrics of the process itself.
 func NewRegistry() *prometheus.Registry {
 	r := prometheus.NewRegistry()
-	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	var waited corewait.Total
-	r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
-		Name: "kestrel_core_wait_seconds_total", Help: "Time for which the process's threads were ready to run but had no core, added up over the threads.",
-	}, func() float64 { return waited.Update(corewait.ByThread(os.Getpid())).Seconds() }))
+	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), new(coreWaits))
 	promauto.With(r).NewGauge(prometheus.GaugeOpts{
 		Name: "kestrel_build_info", Help: "Always 1. Its label names the build.", ConstLabels: prometheus.Labels{"version": Version()},
 	}).Set(1)
