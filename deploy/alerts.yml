@@ -228,6 +228,17 @@ groups:
           description: >-
             Reissue it (docs/runbook/public-port.md), and restart the node.
 
+      # Ticks are lost from a mean of about 10 ms; see journal/shared-cores.md.
+      - alert: WaitingForCore
+        expr: rate(kestrel_core_wait_seconds_sum[2m]) / rate(kestrel_core_wait_seconds_count[2m]) > 0.003
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} waits {{ $value | humanizeDuration }} for a core on average, so other work may slow its blocks or ticks."
+          description: >-
+            Its threads are ready to run, and its machine has no core for them. Give it the priority of its unit, move the other work away,
+            or add cores. See docs/runbook/cores.md.
+
       - alert: ProbesLost
         expr: kestrel_ledger_probed_peers < kestrel_ledger_peers_connected or kestrel_ledger_probe_pace < 1
         for: 5m

@@ -426,3 +426,18 @@ tests:
       - expr: count(max_over_time(ALERTS{alertstate="firing", owner!=""}[11m]))
         eval_time: 11m
         exp_samples: []
+
+  - name: a long mean wait for a core is reported, but not many short waits, nor a burst at a start
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_core_wait_seconds_sum{instance="crowded"}', values: 0+120x12}
+      - {series: 'kestrel_core_wait_seconds_count{instance="crowded"}', values: 0+10000x12}
+      - {series: 'kestrel_core_wait_seconds_sum{instance="ahead"}', values: 0+90x12}
+      - {series: 'kestrel_core_wait_seconds_count{instance="ahead"}', values: 0+100000x12}
+      - {series: 'kestrel_core_wait_seconds_sum{instance="burst"}', values: 0x7 120x4}
+      - {series: 'kestrel_core_wait_seconds_count{instance="burst"}', values: 0+10000x12}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="WaitingForCore", instance="crowded"}', value: 1}

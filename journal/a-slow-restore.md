@@ -18,6 +18,8 @@ This is a way to get that message, and fits the slow epochs. It is no proof of w
 
 ## Bug 2563
 
+It has since become [a stated requirement](shared-cores.md). What follows is how it stood before.
+
 A round's clock counts at most two sweeps for any gap between sweeps, which is 40 ms with blocks of 2 s. So replicas that get a core every 125 ms make 29 ticks in 60 blocks, and every 400 ms, 9. The clock never sticks.
 Whatever goes by seconds then fails: this script, a scenario's load, and the checker's `no_ticks` and `deadline` where the leader's measured wait does not cover the loss.
 

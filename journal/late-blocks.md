@@ -28,6 +28,8 @@ Alone on those cores, the same chain had no late block in 1,105, and its longest
 
 ## Bug 2562
 
+It has since become [a stated requirement](shared-cores.md). What follows is how it stood before.
+
 This is open, since P42 as it was frozen has no such exception. A block is cut by the leader, after a majority has stored the one before. No rule can make processes do that while they do not run.
 A leader that is late by itself already hands over. `TestBlocksKeepTheirScheduleWhileTheReplicasWaitForCores` is marked: all five simulated replicas run for 10 ms in each 710, and blocks of 400 ms come seconds apart.
 
