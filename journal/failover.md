@@ -54,4 +54,3 @@ On the simulated cluster, with a busy client at each replica and the fault 1.95 
 | without the extra block, and without the older rule | 2.21 s | 2.69 s | 4.24 s |
 | without hedging | 2.21 s | 4.28 s | 4.60 s |
 
-REALRUNS
