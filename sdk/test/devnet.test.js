@@ -40,10 +40,21 @@ const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
 let devnet, nodes, options, client, treasury;
 
 // The ports lie below those that the system hands out. If one is taken, the devnet ends at once, and others are tried.
-async function start() {
-  await run('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
-  for (let port = 21401; port < 21500 && !nodes; port += 10) {
-    const constants = ['--set', 'block_time=100ms', '--set', 'move_lifetime=60', '--set', 'block_moves=32', '--set', 'lane_moves=24'];
+let port = 21401;
+
+// An order lasts half of the lifetime, which is in blocks of 100 ms.
+async function start(lifetime) {
+  for (nodes = undefined; port < 21500 && !nodes; port += 10) {
+    const constants = [
+      '--set',
+      'block_time=100ms',
+      '--set',
+      `move_lifetime=${lifetime}`,
+      '--set',
+      'block_moves=32',
+      '--set',
+      'lane_moves=24',
+    ];
     constants.push('--set', 'rules=1');
     devnet = spawn(
       join(dir, 'kestrel'),
@@ -58,11 +69,11 @@ async function start() {
   options = { replicas: nodes.replicas, watchers: nodes.watchers, providers: nodes.providers };
   client = new Client(options);
   treasury = Key.import(readFileSync(nodes.key, 'utf8'));
+  await until(() => client.quote(treasury.address, 25_00n));
 }
 
 async function stop() {
   if (devnet?.kill('SIGINT')) await once(devnet, 'exit');
-  rmSync(dir, { recursive: true });
 }
 
 function pidOf(name) {
@@ -145,12 +156,17 @@ async function newSeller() {
   return { key, least, offer };
 }
 
-describe('a devnet', { timeout: 300_000 }, () => {
-  before(start);
-  after(stop);
+describe('a devnet', { timeout: 600_000 }, () => {
+  before(() => run('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root }));
+  after(() => rmSync(dir, { recursive: true }));
 
   // Each of these tests has one move on its way at a time. Fewer run at once than a block has slots, since a full block raises every tip.
   describe('that is well', { concurrency: 24 }, () => {
+    // They share one thread, on which a test can wait for seconds, so their orders last 25 s.
+    const LIFETIME = 500n;
+    before(() => start(LIFETIME));
+    after(stop);
+
     test('gives receipts that the command accepts', async () => {
       const { chain } = await client.ledger.status({});
       const verified = async (subject) => {
@@ -437,7 +453,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
       const key = Key.generate();
       const machines = options.replicas.map((replica) => new Client({ replicas: [replica] }));
       const [first, ...others] = await Promise.all(machines.map((c) => c.sendOnce(treasury, 'row-17', pay(key, 7n))));
-      await passHeight(first.height + 60n); // Only the index remembers it now.
+      await passHeight(first.height + LIFETIME); // Only the index remembers it now.
       const order = await client.prepare(treasury.address, pay(key, 7n), { reference: 'row-17' });
       for (const again of [...others, await client.sendOrder(treasury, order), await client.recall(order)]) assert.deepEqual(again, first);
       await assert.rejects(client.sendOnce(treasury, 'row-17', pay(key, 8n)), { name: 'Refusal', reason: 'reference_taken' });
@@ -522,105 +538,110 @@ describe('a devnet', { timeout: 300_000 }, () => {
     });
   });
 
-  // It fills blocks, which would change the tips of the tests above.
-  test('pays each row of a payout once, from two machines, and refuses only a changed one', async () => {
-    const key = await newUser(100_00n);
-    await client.send(treasury, pay(key, 100_00n));
-    const rows = Array.from({ length: 70 }, (_, i) => ({ reference: `row-${i}`, to: key.address, amount: 1_00n }));
-    const [ours, theirs] = await Promise.all([client, new Client(options)].map((c) => payout(c, key, rows)));
-    assert.deepEqual(ours, theirs);
-    assert.equal(new Set(ours.map((r) => r.saved.id)).size, 70);
-    assert.equal((await client.ledger.withdrawals({ key: key.address })).withdrawals.length, 70);
+  // These fill blocks or stop replicas, so they run one at a time.
+  describe('that is crowded or failing', () => {
+    before(() => start(60n));
+    after(stop);
 
-    const next = [rows[0], { ...rows[1], amount: 1_01n }, { reference: 'new', to: Key.generate().address, amount: 1n }];
-    for (const results of [await checkPayout(client, key.address, next), await payout(client, key, next)]) {
-      const told = results.map((r) => r.refusal ?? r.saved.id);
-      assert.deepEqual(told, [ours[0].saved.id, 'reference_taken', 'unknown_account']);
-    }
-    await assert.rejects(payout(client, key, [rows[0], rows[0]]), /rows\[1\]/);
-  });
+    test('pays each row of a payout once, from two machines, and refuses only a changed one', async () => {
+      const key = await newUser(100_00n);
+      await client.send(treasury, pay(key, 100_00n));
+      const rows = Array.from({ length: 70 }, (_, i) => ({ reference: `row-${i}`, to: key.address, amount: 1_00n }));
+      const [ours, theirs] = await Promise.all([client, new Client(options)].map((c) => payout(c, key, rows)));
+      assert.deepEqual(ours, theirs);
+      assert.equal(new Set(ours.map((r) => r.saved.id)).size, 70);
+      assert.equal((await client.ledger.withdrawals({ key: key.address })).withdrawals.length, 70);
 
-  test('counts a new account in the least that a fast withdrawal may leave', async () => {
-    const move = { ...withdraw(Key.generate(), 25_00n), maxAccountFee: 1_00n };
-    const sell = async (least) => client.sell(treasury, await client.prepare(treasury.address, move), { least });
-    await assert.rejects(sell(24_00n), { name: 'Unsold' });
-    const { arrived } = await sell(23_00n);
-    assert.ok(23_00n <= arrived && arrived < 24_00n);
-  });
-
-  test('has 200 orders that expire at once each shown to have', async () => {
-    const orders = await Promise.all(Array.from({ length: 200 }, () => client.prepare(treasury.address, pay(treasury, 1n))));
-    await passHeight(orders.reduce((last, { expiry }) => (expiry > last ? expiry : last), 0n));
-    let refused = 0;
-    const noting = (answer) => ((refused += !answer.ok), answer);
-    const counting = new Client({ ...options, fetch: (url, init) => fetch(url, init).then(noting) });
-    await Promise.all(orders.map((order) => counting.confirmExpired(order)));
-    assert.equal(refused, 0);
-  });
-
-  test('raises its tip for an order that waits, and pays for one bid', async () => {
-    const [key, tips, rates] = [await newUser(1n), [], [0n, 7n]];
-    const outbid = async (url, init) => {
-      if (isSubmit(url) && tips.length === 1) await once(init.signal, 'abort');
-      if (!url.endsWith('/Rates')) return fetch(url, init);
-      const answer = { ...(await client.ledger.rates({})), slot: rates[Math.min(tips.length, 1)] };
-      return new Response(toBinary(RatesResponseSchema, answer), { headers: { 'Content-Type': 'application/proto' } });
-    };
-    const prepared = await client.prepare(key.address, { kind: 'deposit', to: key.address, amount: 1n });
-    const order = new Order({ ...prepared, expiry: prepared.expiry + 30n });
-    await new Client({ ...options, fetch: outbid }).sendOrder(key, order, { maxTip: 7n, onBid: (tip) => tips.push(tip) });
-    assert.deepEqual([tips, (await account(key)).balance], [[0n, 7n], 1_00n - 1n - 1n - 7n]);
-  });
-
-  test('takes a tip within the limit while a crowd fills its blocks', async (t) => {
-    const key = await newUser(1n);
-    // On this thread, each of the user's calls would wait for 200 others, and the order could expire before it was sent.
-    const workerData = { options, payer: treasury.export(), move: pay(key, 1n) };
-    const crowd = new Worker(new URL('crowd.js', import.meta.url), { workerData });
-    t.after(() => crowd.terminate());
-    await once(crowd, 'message');
-    const gone = once(crowd, 'exit'); // It rejects if one of the crowd fails.
-    let done = false;
-    const queue = async () => {
-      while (!done) await client.send(treasury, pay(key, 1n), { maxTip: 0n }).catch((error) => assert.equal(error.reason, 'expired'));
-    };
-    const payLightly = await lightPayer(key);
-    const lightQueue = async () => {
-      while (!done) await payLightly();
-    };
-    const queues = [...Array.from({ length: 8 }, queue), ...Array.from({ length: 192 }, lightQueue)];
-    const tips = [];
-    await until(async () => {
-      if ((await client.ledger.rates({})).slot === 0n) return false;
-      await client.send(key, { kind: 'deposit', to: key.address, amount: 1n }, { maxTip: 10n, onBid: (tip) => tips.push(tip) });
-      return tips.at(-1) > 0n;
-    });
-    done = true;
-    crowd.postMessage('stop');
-    await Promise.all([gone, ...queues]);
-    assert.ok(tips.every((tip) => tip <= 10n));
-  });
-
-  test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {
-    const leader = await until(async () => {
-      const request = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: '{}' };
-      return Number((await (await fetch(`http://${nodes.replicas[0]}/kestrel.v1.Ledger/Replica`, request)).json()).leader);
-    });
-    const inUse = (leader % 5) + 1;
-    const replicas = [inUse, leader, ...[1, 2, 3, 4, 5].filter((n) => n !== inUse && n !== leader)].map((n) => nodes.replicas[n - 1]);
-    const [c, key, paused] = [new Client({ replicas, inOrder: true }), Key.generate(), pidOf(`replica${inUse}`)];
-    const ids = [];
-    const sender = async () => {
-      for (let i = 0; i < 10; i++) {
-        const count = ids.push((await c.send(treasury, pay(key, 1n))).id);
-        if (count === 50) process.kill(paused, 'SIGSTOP');
-        if (count === 120) process.kill(pidOf(`replica${leader}`), 'SIGKILL');
+      const next = [rows[0], { ...rows[1], amount: 1_01n }, { reference: 'new', to: Key.generate().address, amount: 1n }];
+      for (const results of [await checkPayout(client, key.address, next), await payout(client, key, next)]) {
+        const told = results.map((r) => r.refusal ?? r.saved.id);
+        assert.deepEqual(told, [ours[0].saved.id, 'reference_taken', 'unknown_account']);
       }
-    };
-    await Promise.all(Array.from({ length: 20 }, sender)).finally(() => process.kill(paused, 'SIGCONT'));
-    const events = [];
-    for (let page = { more: true }; page.more; events.push(...page.events))
-      page = await c.ledger.feed({ key: key.address, cursor: page.cursor });
-    assert.deepEqual(events.map((e) => e.move.id).sort(), ids.sort());
+      await assert.rejects(payout(client, key, [rows[0], rows[0]]), /rows\[1\]/);
+    });
+
+    test('counts a new account in the least that a fast withdrawal may leave', async () => {
+      const move = { ...withdraw(Key.generate(), 25_00n), maxAccountFee: 1_00n };
+      const sell = async (least) => client.sell(treasury, await client.prepare(treasury.address, move), { least });
+      await assert.rejects(sell(24_00n), { name: 'Unsold' });
+      const { arrived } = await sell(23_00n);
+      assert.ok(23_00n <= arrived && arrived < 24_00n);
+    });
+
+    test('has 200 orders that expire at once each shown to have', async () => {
+      const orders = await Promise.all(Array.from({ length: 200 }, () => client.prepare(treasury.address, pay(treasury, 1n))));
+      await passHeight(orders.reduce((last, { expiry }) => (expiry > last ? expiry : last), 0n));
+      let refused = 0;
+      const noting = (answer) => ((refused += !answer.ok), answer);
+      const counting = new Client({ ...options, fetch: (url, init) => fetch(url, init).then(noting) });
+      await Promise.all(orders.map((order) => counting.confirmExpired(order)));
+      assert.equal(refused, 0);
+    });
+
+    test('raises its tip for an order that waits, and pays for one bid', async () => {
+      const [key, tips, rates] = [await newUser(1n), [], [0n, 7n]];
+      const outbid = async (url, init) => {
+        if (isSubmit(url) && tips.length === 1) await once(init.signal, 'abort');
+        if (!url.endsWith('/Rates')) return fetch(url, init);
+        const answer = { ...(await client.ledger.rates({})), slot: rates[Math.min(tips.length, 1)] };
+        return new Response(toBinary(RatesResponseSchema, answer), { headers: { 'Content-Type': 'application/proto' } });
+      };
+      const prepared = await client.prepare(key.address, { kind: 'deposit', to: key.address, amount: 1n });
+      const order = new Order({ ...prepared, expiry: prepared.expiry + 30n });
+      await new Client({ ...options, fetch: outbid }).sendOrder(key, order, { maxTip: 7n, onBid: (tip) => tips.push(tip) });
+      assert.deepEqual([tips, (await account(key)).balance], [[0n, 7n], 1_00n - 1n - 1n - 7n]);
+    });
+
+    test('takes a tip within the limit while a crowd fills its blocks', async (t) => {
+      const key = await newUser(1n);
+      // On this thread, each of the user's calls would wait for 200 others, and the order could expire before it was sent.
+      const workerData = { options, payer: treasury.export(), move: pay(key, 1n) };
+      const crowd = new Worker(new URL('crowd.js', import.meta.url), { workerData });
+      t.after(() => crowd.terminate());
+      await once(crowd, 'message');
+      const gone = once(crowd, 'exit'); // It rejects if one of the crowd fails.
+      let done = false;
+      const queue = async () => {
+        while (!done) await client.send(treasury, pay(key, 1n), { maxTip: 0n }).catch((error) => assert.equal(error.reason, 'expired'));
+      };
+      const payLightly = await lightPayer(key);
+      const lightQueue = async () => {
+        while (!done) await payLightly();
+      };
+      const queues = [...Array.from({ length: 8 }, queue), ...Array.from({ length: 192 }, lightQueue)];
+      const tips = [];
+      await until(async () => {
+        if ((await client.ledger.rates({})).slot === 0n) return false;
+        await client.send(key, { kind: 'deposit', to: key.address, amount: 1n }, { maxTip: 10n, onBid: (tip) => tips.push(tip) });
+        return tips.at(-1) > 0n;
+      });
+      done = true;
+      crowd.postMessage('stop');
+      await Promise.all([gone, ...queues]);
+      assert.ok(tips.every((tip) => tip <= 10n));
+    });
+
+    test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {
+      const leader = await until(async () => {
+        const request = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: '{}' };
+        return Number((await (await fetch(`http://${nodes.replicas[0]}/kestrel.v1.Ledger/Replica`, request)).json()).leader);
+      });
+      const inUse = (leader % 5) + 1;
+      const replicas = [inUse, leader, ...[1, 2, 3, 4, 5].filter((n) => n !== inUse && n !== leader)].map((n) => nodes.replicas[n - 1]);
+      const [c, key, paused] = [new Client({ replicas, inOrder: true }), Key.generate(), pidOf(`replica${inUse}`)];
+      const ids = [];
+      const sender = async () => {
+        for (let i = 0; i < 10; i++) {
+          const count = ids.push((await c.send(treasury, pay(key, 1n))).id);
+          if (count === 50) process.kill(paused, 'SIGSTOP');
+          if (count === 120) process.kill(pidOf(`replica${leader}`), 'SIGKILL');
+        }
+      };
+      await Promise.all(Array.from({ length: 20 }, sender)).finally(() => process.kill(paused, 'SIGCONT'));
+      const events = [];
+      for (let page = { more: true }; page.more; events.push(...page.events))
+        page = await c.ledger.feed({ key: key.address, cursor: page.cursor });
+      assert.deepEqual(events.map((e) => e.move.id).sort(), ids.sort());
+    });
   });
 });
