@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func logged(ms int, msg, fields string) string {
+	return fmt.Sprintf(`{"time":%q,"msg":%q,%s}`+"\n", time.UnixMilli(int64(ms)).Format(time.RFC3339Nano), msg, fields)
+}
+
+// The closing block is cut at 2 s. Of eleven validators one computes for 300 ms and not 30, and one never votes.
+func TestTheReportNamesTheSlowValidatorAndItsStep(t *testing.T) {
+	const block = `"build":10000000,"commit":90000000,"closed":%d,"paid":%d`
+	leader := logged(100, "committed", fmt.Sprintf(block, 6, 5)) + logged(2100, "committed", fmt.Sprintf(block, 7, 6))
+	var logs []process
+	for i := range 11 {
+		computing := 30
+		if i == 4 {
+			computing = 300
+		}
+		text := logged(0, "serving", fmt.Sprintf(`"seat":"s%d"`, i)) +
+			logged(2150, "heard that an epoch is closed", `"epoch":7,"cpu":1000000`) +
+			logged(2250, "has an epoch's inbox", `"epoch":7,"cpu":3000000`) +
+			logged(2250+computing, "executed an epoch", fmt.Sprintf(`"epoch":7,"cpu":%d`, (3+computing)*1e6)) + `{"time":`
+		logs = append(logs, readLog(fmt.Sprint("v", i), []byte(text)))
+		if i < 10 {
+			leader += logged(2300+computing, "holds a vote", fmt.Sprintf(`"epoch":7,"seat":"s%d"`, i))
+		}
+	}
+	leader += logged(4100, "committed", fmt.Sprintf(block, 8, 7))
+	got := report(epochsOf(append(logs, readLog("r", []byte(leader))), 1, 9))
+	for _, want := range []string{
+		"1 epochs, of which 1 were paid in the block after their close. 1 votes are missing.",
+		"| the leader holds its vote | 330 (330) | 330 (330) | 600 (600) |",
+		"| the paying block is cut | | | 2000 (2000) |",
+		"| has the inbox | 100.0 | 2.0 | 100.0 | 2.0 |",
+		"| has executed and hashed it | 30.0 | 30.0 | 300.0 | 300.0 |",
+		"- v4 was in 1 epochs.",
+	} {
+		if !strings.Contains(got, want) {
+			t.Errorf("it lacks %q:\n%s", want, got)
+		}
+	}
+}
