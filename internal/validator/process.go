@@ -73,7 +73,7 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 	if err != nil {
 		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
-	v.log.Info("serving", "listen", listener.Addr().String(), "chain", v.options.Seat.Chain)
+	v.log.Info("serving", "listen", listener.Addr().String(), "chain", v.options.Seat.Chain, "seat", v.options.Seat.Seat())
 
 	ctx, cancel := context.WithCancel(ctx)
 	go v.watchSpeed(ctx)

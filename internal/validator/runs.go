@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cputime"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -74,7 +75,7 @@ func (f *follower) keepRuns(epochs []uint64) {
 		}
 	}
 	for epoch, r := range f.runs {
-		r.tell(f.epochNews(epoch))
+		f.tell(r)
 		r.urgent.Store(f.isUrgent(r))
 		switch {
 		case r.begun:
@@ -131,11 +132,20 @@ func (f *follower) bornOut(r *run) bool {
 	return r.from == chain.StateRoot{} || r.from == said.start
 }
 
+// tell gives a run the news of its epoch.
+func (f *follower) tell(r *run) {
+	news := f.epochNews(r.epoch)
+	if news.closed && r.closed == nil {
+		f.log.Debug("heard that an epoch is closed", "epoch", r.epoch, cputime.Attr)
+	}
+	r.tell(news)
+}
+
 func (f *follower) startRun(epoch uint64) {
 	said, _ := f.agenda.inputs(epoch)
 	r, book := newRun(epoch, said.terms), f.rulebook
 	f.runs[epoch], r.repeated = r, f.suspects[epoch]
-	r.tell(f.epochNews(epoch))
+	f.tell(r)
 	r.stop = f.spawn(func(ctx context.Context) func() error {
 		res, err := f.execute(ctx, book, r)
 		return func() error {

@@ -98,7 +98,9 @@ func (m *means) add(e epoch, works []work) {
 }
 
 func (m *means) cells(step int) string {
-	mean := func(sum time.Duration) string { return fmt.Sprintf("%.1f", 1000*sum.Seconds()/float64(max(m.count, 1))) }
+	mean := func(sum time.Duration) string {
+		return fmt.Sprintf("%.1f", 1000*sum.Seconds()/float64(max(m.count, 1)))
+	}
 	if step != fetched && step != executed {
 		return mean(m.took[step]) + " |"
 	}

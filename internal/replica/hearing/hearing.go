@@ -22,6 +22,8 @@
 package hearing
 
 import (
+	"cmp"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -43,6 +45,7 @@ type Config struct {
 	Valid func(*worklist.Index, chain.Move) bool
 	Peers Peers
 	Parts Parts
+	Log   *slog.Logger // It may be nil.
 }
 
 // Peers floods messages to the other replicas. A message must not overtake an earlier call.
@@ -83,6 +86,7 @@ type Hearer struct {
 
 // New returns a Hearer that asks nothing until it has a call.
 func New(c Config) *Hearer {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	return &Hearer{
 		Config: c, signers: make([]signer, c.Own.Replicas), clock: clock{timing: c.Timing, linkRate: c.LinkRate},
 		endorsements: Endorsements{},

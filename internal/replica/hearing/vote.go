@@ -29,6 +29,9 @@ func (h *Hearer) poolVote(owner chain.Key, m chain.Tally, source uint8) bool {
 		return false
 	}
 	h.admit(slot, owner, m, source)
+	if h.lead != nil {
+		h.Log.Debug("holds a vote", "seat", owner, "epoch", m.Vote.Last())
+	}
 	return true
 }
 

@@ -170,7 +170,9 @@ func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	}
 	l.Metrics.CommitSeconds.Observe(time.Since(built).Seconds())
 	l.Metrics.PoolMoves.Set(float64(l.pool.Len()))
-	l.Log.Debug("committed", "height", b.Height, "moves", len(b.Entries), "answered", len(answers),
+	var closed, paid uint64
+	l.Applied.Look(func(rules *ledger.Ledger) { closed, paid = rules.OpenEpoch()-1, rules.PaidEpoch() })
+	l.Log.Debug("committed", "height", b.Height, "closed", closed, "paid", paid, "moves", len(b.Entries), "answered", len(answers),
 		"bytes", len(data), "build", built.Sub(start), "commit", time.Since(built))
 	return nil
 }
