@@ -71,14 +71,14 @@ A vote cannot be moved to another machine or repeated elsewhere, since each seat
   The validators execute the first of those two blocks early. But the median still rises by 2 s, and the p99 by 4 s.
 - **The leader does one thing at a time.** With full blocks it takes 0.6 s to build and 0.7 s to commit and apply, and takes in no moves meanwhile, though 6 of its 8 cores are idle.
   One block took 2.7 s, and the leader then handed over, because "its entries take too long to be committed and applied". That left a gap of 3.5 s, and the backlog took 20 s to save.
-- **A replica sends 50 Mbit/s at 1,000 a second,** of which the validators receive 0.6 each. That is 120 Mbit/s for all 200, where the messages themselves are 51.
+- **The five replicas send 255 Mbit/s at 1,000 a second.** The validators receive 120 of those, and the messages that they need are 51.
 
 ## What to speed up, in order
 
 | change | it should gain | the measurement behind that |
 |---|---|---|
 | Pay in the block that saves, by offering it to the seats before the commit. | 1.3 s, at 1,000 a second | The leader holds every vote at 848 ms, and pays at 2,191. |
-| Hand validators the messages as the leader admits them, and not after the cut. | most of 795 ms, or of 1,936 | All of fetching and executing now comes after the commit. An offer of half a second would be missed by the slowest seat in every median epoch above, and by half of the seats at 10,000 a second. |
+| Hand validators the messages as the leader admits them, and not after the cut. | up to 0.5 s for the last vote, or 1.4 s at 10,000 a second | All of fetching and executing now comes after the commit. An offer of half a second would be missed by the slowest seat in every median epoch above, and by half of the seats at 10,000 a second. |
 | Build the block while moves arrive, and apply it without executing it again. | up to 390 ms at 10,000 a second, and 1 s with full blocks | Of 489 ms, only 100 are the round trip. |
 | Let an epoch close though one is pending. | up to 2 s of the p99 at 10,000 a second | Only 6 of 19 epochs were paid in the next block. |
 
