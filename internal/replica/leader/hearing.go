@@ -50,6 +50,7 @@ func (l *Leader) Run(ctx context.Context) error {
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(schedule.next()), 0).Seconds())
 		schedule.advance(now)
 		l.pool.EndWith(func(d *ledger.Draft) {
+			refused = l.tally(d, lane.Votes) || refused
 			l.hold(d, cannotLeave)
 			l.agree(d, lane.Endorsements)
 			l.settle(d, lane)
@@ -101,7 +102,7 @@ func (l *Leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 			refused = true
 		}
 	}
-	if refused = l.tally(d, lane.Votes) || refused; !lane.Tick || refused {
+	if !lane.Tick || refused {
 		d.WithholdTick()
 	}
 	return refused

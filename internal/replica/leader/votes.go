@@ -12,8 +12,9 @@ import (
 
 // These are the leader's own entries in a block of a chain with votes. The caller holds the ledger's lock.
 
-// tally puts the seats' votes into a block, and reports whether it has refused one that the rules said they wanted.
+// tally puts the seats' votes into a block, and reports whether it has refused one that the rules said they wanted. The block is then no tick.
 // It follows the claims, since a vote against an old lie counts only once that has a rival.
+// It follows the users' moves too, so that a seat whose key they replace can vote with the new one.
 //
 // A block takes one vote from each seat, so the vote that goes furthest is tried first.
 func (l *Leader) tally(d *ledger.Draft, votes []hearing.Entry) (refused bool) {
@@ -33,6 +34,7 @@ func (l *Leader) tally(d *ledger.Draft, votes []hearing.Entry) (refused bool) {
 		if reason := d.Lead(m); reason != chain.OK {
 			l.Log.Error("a block refuses a tally", "epoch", m.Vote.Last(), "reason", reason)
 			refused = true
+			d.WithholdTick()
 		}
 	}
 	return refused
