@@ -191,6 +191,33 @@ groups:
           description: >-
             Each replica's /readyz says what it waits for.
 
+      - alert: LedgerRestored
+        expr: max(kestrel_ledger_wait_firm) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The ledger has lost blocks, or has been told so. It settles nothing for a window.
+          description: >-
+            Have each seat's owner check its seat and its playing key now, and repeat any change that is gone.
+            docs/runbook/witnesses.md has the rest.
+
+      - alert: BlocksUnwitnessed
+        expr: min(kestrel_ledger_unwitnessed_blocks) > 30
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: Too few witnesses follow the ledger. A power cut would stop payouts for a window, and no change of a seat is safe against old images.
+          description: >-
+            kestrel status names each witness that does not follow. If it has no list, see docs/runbook/witnesses.md.
+
+      - alert: WitnessAstray
+        expr: min(kestrel_ledger_witnesses_astray) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A witness does not follow the ledger, so fewer are to spare.
+          description: >-
+            kestrel status says which, and why.
+
       - alert: NoSeatConnected
         expr: kestrel_ledger_seats_connected == 0
         for: 5m

@@ -441,3 +441,20 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="WaitingForCore", instance="crowded"}', value: 1}
+
+  - name: unwitnessed blocks, a stray witness and a restore are reported, but not a short lag
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_unwitnessed_blocks{instance="a"}', values: 1 1 20 1 1 1+30x15}
+      - {series: 'kestrel_ledger_witnesses_astray{instance="a"}', values: 0 0 3 0 0 2x15}
+      - {series: 'kestrel_ledger_wait_firm{instance="a"}', values: 0x17 1x2}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="BlocksUnwitnessed"}', value: 1}
+          - {labels: '{alertname="WitnessAstray"}', value: 1}
+          - {labels: '{alertname="LedgerRestored"}', value: 1}

@@ -656,7 +656,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [2544](bug-2544-the-page-called-a-new-move-too-old.md): the wallet page called a new move too old, and it was paid twice.
 - [2545](bug-2545-a-late-watcher-stopped-withdraw-all.md): one late watcher stopped `withdraw all`.
 - [2546](bug-2546-going-back-refuses-a-resume.md): after going back to `3fddd8af`, a stored `resume` is refused.
-- [2560](bug-2560-a-power-cut-delays-payouts.md): after a power cut, payouts wait a window though every seat signs (open).
+- [2560](bug-2560-a-power-cut-delays-payouts.md): after a power cut, payouts wait a window though every seat signs.
 - [2561](bug-2561-a-late-director-censored-on.md): a drill whose director lagged censored more blocks than it noted.
 - [2564](bug-2564-a-restart-forgot-a-restore.md): a restart behind the gate forgot `--restored`.
 - [2565](bug-2565-a-race-in-the-load-generator.md): a data race in the load generator.

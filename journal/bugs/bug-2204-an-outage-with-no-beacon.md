@@ -19,4 +19,4 @@ The replicas see the same in both: no probes, and every signature that they ask 
 
 **A tester's objection.** The argument stands only if all state is in the image. Two ways need no edition, and both are untried: a counter outside the disks that is raised before each change of seats, or a timed wait at the gate for the authority's signature, which operators would opt into.
 
-**The test.** `TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick` shows it, and is marked.
+**The test.** In edition 5, [witnesses](../witnesses.md) end the wait with no tick: `TestSettlementsResumeAfterAnOutageThoughNoBlockIsATick`. Editions 0 to 4 are frozen, and still wait.

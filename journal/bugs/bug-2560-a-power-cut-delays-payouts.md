@@ -1,6 +1,6 @@
 # Bug 2560: after a power cut, payouts wait a window though every seat signs
 
-Open. It breaks P83, which promises a payout in 4 to 8 s. [A design with witnesses](../witnesses.md) holds in a model, and is not built yet.
+Mended in edition 5, by [witnesses](../witnesses.md). Editions 0 to 4 are frozen, and still wait. It broke P83, which promises a payout in 4 to 8 s. The rest of this entry is from before the witnesses.
 
 **Found by** the lead developer, comparing the cost of [bug 2013's fix](bug-2013-old-images-with-no-flag.md) with the frozen promises.
 
@@ -33,4 +33,4 @@ Only the vouching was built. The other rows are reasoning.
 | The outside counter agrees. | It holds only if the counter outlasts the old images, must answer, and holds up every change of seats. By reasoning, its outage would then block rekeys (P57), and older leaders would not raise it. |
 | The authority states it. | It holds only if the statement names these boots. That takes the offline key after each outage, so it does not keep P83. |
 
-**Test.** `TestAgreementsResumeAtOnceAfterAPowerCut` is marked. With a window of 16, the first agreement comes after 18 blocks.
+**Test.** With a window of 16, the first agreement came after 18 blocks. `TestPayoutsResumeAtOnceAfterAPowerCut` now wants a settlement within four.

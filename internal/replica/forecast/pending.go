@@ -162,7 +162,7 @@ func (a agreement) why() string {
 	const named = 3
 	switch {
 	case a.wary:
-		return " The ledger was restored, or most of its replicas were down, so for one window nothing is confirmed sooner."
+		return " The ledger was restored, or most of its replicas were down, so for one window nothing is confirmed sooner, unless witnesses vouch that no block is lost."
 	case a.disputed > 0 && !a.likely:
 		return fmt.Sprintf(" Epoch %d is disputed, and the seats do not all agree on it.", a.disputed)
 	case a.awaited == nil:

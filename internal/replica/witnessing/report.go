@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/witness"
 )
 
-const reportPath = "/witnessing"
+const reportPath = "/witnessing/1"
 
 // report is what a leader knows of the witnesses. It is no part of the ledger, so that no block need wait for it or carry it.
 type report struct {
