@@ -24,12 +24,19 @@ type benchCommitCmd struct {
 	// figures are an ordinary epoch's. Turn it on to size a validator's machine. See journal/history.md and journal/guest.md.
 	Worst bool `help:"Use the epoch that costs the most to hash."`
 
+	Kernel bool   `help:"Run the kernel with a full heap, and give all its fuel to a hostile application."`
+	App    string `default:"additions" env:"-" help:"With --kernel, that application. The default takes the most time, and scattered-stores-undone the most memory."`
+
 	Seed uint64 `default:"1" help:"Seed of the accounts and messages."`
 	jsonFlag
 }
 
 func (c *benchCommitCmd) Run(ctx context.Context) error {
-	r, err := bench.Commit(ctx, bench.Workload{Bits: c.StepsLog2, Accounts: c.Accounts, Seed: c.Seed, Worst: c.Worst, Rules: *cmp.Or(c.Rules, new(uint64(chain.DefaultRules)))}, c.Cores)
+	w := bench.Workload{Bits: c.StepsLog2, Accounts: c.Accounts, Seed: c.Seed, Worst: c.Worst, Rules: *cmp.Or(c.Rules, new(uint64(chain.DefaultRules)))}
+	if c.Kernel {
+		w.App = c.App
+	}
+	r, err := bench.Commit(ctx, w, c.Cores)
 	if err != nil {
 		return err
 	}

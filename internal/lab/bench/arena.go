@@ -54,7 +54,7 @@ func keyOf(account chain.Account) (key chain.Key) {
 }
 
 func newArena(ctx context.Context, d Defence, dir string) (*arena, error) {
-	epoch, err := d.Epoch()
+	epoch, err := d.Epoch(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,11 @@ func newArena(ctx context.Context, d Defence, dir string) (*arena, error) {
 func genesisOf(epoch machine.Epoch, accounts int) (*genesis.Genesis, error) {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks = epoch.Bits, (c.EpochBlocks-1)>>(32-epoch.Bits)+1
-	g := &genesis.Genesis{Name: "bench", Constants: c, Program: epoch.Program, Start: epoch.Start.Root(), Guest: guest.ELF()}
+	return genesisWith(c, guest.ELF(), epoch, accounts)
+}
+
+func genesisWith(c chain.Constants, file []byte, epoch machine.Epoch, accounts int) (*genesis.Genesis, error) {
+	g := &genesis.Genesis{Name: "bench", Constants: c, Program: epoch.Program, Start: epoch.Start.Root(), Guest: file}
 	balances := make([]byte, 8*accounts)
 	epoch.Start.Read(abi.Balances, balances)
 	for i := range chain.Account(accounts) {
@@ -135,7 +139,7 @@ func moveOf(m chain.Message) chain.Move {
 
 // recruit computes the true history, and from it the liars.
 func (a *arena) recruit(ctx context.Context, d Defence, epoch machine.Epoch) error {
-	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: d.Bits})
+	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: d.Bits, Streamed: a.constants.Streamed()})
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
 	if w.Bits < 12 || w.Bits > machine.MaxBits || w.Accounts < 1 || cores < 1 {
 		return CommitReport{}, fmt.Errorf("need 2^12 to 2^%d steps, an account and a core", machine.MaxBits)
 	}
-	epoch, err := w.Epoch()
+	epoch, err := w.Epoch(ctx)
 	if err != nil {
 		return CommitReport{}, err
 	}

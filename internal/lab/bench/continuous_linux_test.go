@@ -35,7 +35,7 @@ func playContinuous(b *testing.B, w Workload) {
 			b.Fatal(err)
 		}
 	}
-	hour, err := w.Epoch()
+	hour, err := w.Epoch(b.Context())
 	must(err)
 	g, err := genesisOf(hour, w.Accounts)
 	must(err)

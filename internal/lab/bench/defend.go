@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
@@ -87,7 +88,7 @@ func Defend(ctx context.Context, d Defence) (DefendReport, error) {
 func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error {
 	p := sparring.Start(ctx, a.options)
 	defer p.Stop() //nolint:errcheck // it matters only where it is returned
-	if err := p.AwaitReady(ctx); err != nil {
+	if err := a.awaitBacking(ctx, p); err != nil {
 		return err
 	}
 	for lowest := a.constants.TraceBits; lowest > height; {
@@ -118,7 +119,7 @@ func (r *DefendReport) finishGame(ctx context.Context, a *arena) error {
 	began := time.Now()
 	p := sparring.Start(ctx, a.options)
 	defer p.Stop() //nolint:errcheck // it matters only where it is returned
-	if err := p.AwaitReady(ctx); err != nil {
+	if err := a.awaitBacking(ctx, p); err != nil {
 		return err
 	}
 	due, err := a.ledger.Ask(ctx)
@@ -159,20 +160,32 @@ func (r *DefendReport) playBlock(a *arena) (*chain.Block, error) {
 			}
 		}
 	}
-	if c := a.constants; b.Height > c.EpochBlocks+c.Window+c.Bounds().DrillBound {
+	if c := a.constants; b.Height > a.closed.Epoch*c.EpochBlocks+c.Window+c.Bounds().DrillBound {
 		return nil, errors.New("the epoch was not paid within the bound")
 	}
 	return b, nil
 }
 
+// awaitBacking returns once a validator could answer any question on the disputed epoch.
+func (a *arena) awaitBacking(ctx context.Context, p *sparring.Player) error {
+	err := p.AwaitReady(ctx)
+	for err == nil && a.constants.Continuous() && a.ledger.BackedTo() < a.closed.Epoch {
+		wait.For(ctx, 10*time.Millisecond)
+		err = ctx.Err()
+	}
+	return err
+}
+
 func (a *arena) paid() (paid bool) {
-	a.ledger.Look(func(l *ledger.Ledger) { paid = l.ConfirmedEpoch() > 0 && len(l.UnpaidPages(1)) == 0 })
+	a.ledger.Look(func(l *ledger.Ledger) {
+		paid = l.ConfirmedEpoch() >= a.closed.Epoch && len(l.UnpaidPages(a.closed.Epoch)) == 0
+	})
 	return paid
 }
 
 func (r *DefendReport) check(a *arena) error {
 	var confirmed ledger.Epoch
-	a.ledger.Look(func(l *ledger.Ledger) { confirmed, _ = l.Epoch(1) })
+	a.ledger.Look(func(l *ledger.Ledger) { confirmed, _ = l.Epoch(a.closed.Epoch) })
 	switch {
 	case confirmed.Span != a.span || confirmed.End != a.end:
 		return errors.New("a false claim was confirmed")

@@ -17,7 +17,7 @@ func BenchmarkAnAnswer(b *testing.B) {
 	for _, w := range []Workload{{Bits: 28}, {Bits: 28, Worst: true}, {Bits: 32}, {Bits: 32, Worst: true}} {
 		b.Run(fmt.Sprintf("bits=%d,worst=%t", w.Bits, w.Worst), func(b *testing.B) {
 			w.Accounts = 3_000_000
-			epoch, err := w.Epoch()
+			epoch, err := w.Epoch(b.Context())
 			if err != nil {
 				b.Fatal(err)
 			}

@@ -154,16 +154,13 @@ func (w *wipe) commit() *chain.Block {
 	return b
 }
 
-func (w *wipe) time() {
-	for w.open {
-		w.commit()
-	}
+// thinLinks gives a seat three replicas, and its share of each one's link. It notes how much those have sent, and when they last did.
+func (w *wipe) thinLinks() (_ seat.Config, bytes *atomic.Int64, lastPart *atomic.Pointer[time.Time]) {
 	var shares [1 + sparring.Replicas]*rate.Limiter
 	for i := range shares {
 		shares[i] = rate.NewLimiter(rate.Limit(seatwire.DefaultMbit*1e6/8*(seatwire.DownloadPercent/100.0+*lent)/200), partclient.MaxPacked)
 	}
-	var bytes atomic.Int64
-	var lastPart atomic.Pointer[time.Time]
+	bytes, lastPart = new(atomic.Int64), new(atomic.Pointer[time.Time])
 	w.ledger.Before = func(s sparring.Step) {
 		if part, ok := s.Message.(seatwire.Part); ok {
 			_ = shares[s.Replica].WaitN(w.Context(), max(len(part), seatwire.LeastPrice)) // It fails only once the benchmark is over.
@@ -173,6 +170,14 @@ func (w *wipe) time() {
 	}
 	config := w.ledger.Seat(honestSecret)
 	config.Ports[3], config.Ports[4] = seat.NoPort, seat.NoPort
+	return config, bytes, lastPart
+}
+
+func (w *wipe) time() {
+	for w.open {
+		w.commit()
+	}
+	config, bytes, lastPart := w.thinLinks()
 	debug.FreeOSMemory()
 	idle, spent, began := liveMiB(), cpuSeconds(), time.Now()
 	p := sparring.Start(w.Context(), validator.Options{Seat: config, Disk: cache.Dir(w.TempDir()), Cores: min(8, runtime.GOMAXPROCS(0)), Log: slog.New(slog.DiscardHandler)})
