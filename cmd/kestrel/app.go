@@ -13,6 +13,7 @@ type appCmd struct {
 	Deploy appDeployCmd `cmd:"" help:"Deploy an image on a chain whose guest is the kernel, and print the application's id."`
 	Room   appRoomCmd   `cmd:"" help:"Buy more storage for an application. Anyone may, and it is never given back."`
 	Show   appShowCmd   `cmd:"" help:"Say who deployed an application, and how much room it has."`
+	Events appEventsCmd `cmd:"" help:"List the events that an application has emitted, oldest first."`
 }
 
 // roomFeeFlag gives a command that buys cells its limit on their price.
@@ -65,4 +66,15 @@ type appShowCmd struct {
 
 func (c *appShowCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	return w.ShowApplication(ctx, c.App)
+}
+
+type appEventsCmd struct {
+	App    chain.AppID `arg:"" help:"The application's id."`
+	After  string      `env:"-" placeholder:"CURSOR" help:"Go on from this cursor, which an earlier list gave."`
+	Follow bool        `env:"-" help:"Go on listing new events."`
+	walletFlags
+}
+
+func (c *appEventsCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	return w.Events(ctx, c.App, c.After, c.Follow)
 }

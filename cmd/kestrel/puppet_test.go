@@ -322,7 +322,7 @@ func (s *show) model() (*puppetModel, uint64) {
 	now, err := s.client.Status(s.ctx)
 	must(s.t, err)
 	m := &puppetModel{
-		indexes: map[chain.Key]uint64{}, opened: s.first, balances: map[uint64]uint64{}, puppets: map[chain.AppID]puppet{},
+		indexes: map[chain.Key]uint64{}, opened: s.first, balances: map[uint64]uint64{}, emitted: map[chain.AppID][]emission{}, puppets: map[chain.AppID]puppet{},
 		answers: map[chain.MoveID]puppetAnswer{}, changes: map[uint64]map[uint64]int64{},
 	}
 	for b, err := range s.client.Follow(s.ctx, 1) {
@@ -344,9 +344,10 @@ func (s *show) judge() {
 	}
 	// Newcomers are seldom paid, so their feeds pass over many epochs.
 	for key := range m.indexes {
-		s.judgeFeed(m, key, s.wholeFeed(key))
+		s.judgeFeed(m, key, s.wholeFeed(&api.FeedRequest{Key: key.String()}))
 	}
 	for _, app := range s.apps {
+		s.judgeEmissions(m, app)
 		read, err := s.watcher.ReadApp(s.ctx, s.status.ChainID(), app, 0, 8*puppetWords)
 		must(s.t, err)
 		if want := m.puppets[app]; read.Holds != want.holds || string(read.Data) != wordsAsBytes(want.storage[:]...) {
@@ -408,18 +409,49 @@ func (s *show) judgeAccount(m *puppetModel, key chain.Key, height uint64) {
 	s.judgeFeed(m, key, events)
 }
 
-func (s *show) wholeFeed(key chain.Key) (events []*api.Event) {
+func (s *show) wholeFeed(request *api.FeedRequest) (events []*api.Event) {
 	for page := (&api.FeedResponse{More: true}); page.More; events = append(events, page.Events...) {
-		request := &api.FeedRequest{Key: key.String(), Cursor: page.Cursor}
+		request.Cursor = page.Cursor
 		must(s.t, s.retry(func() (err error) { page, err = s.watcher.Feed(s.ctx, request); return err }))
 	}
 	return events
 }
 
+func (s *show) judgeEmissions(m *puppetModel, app chain.AppID) {
+	for _, newestFirst := range []bool{false, true} {
+		events := s.wholeFeed(&api.FeedRequest{App: app.String(), Limit: 7, NewestFirst: newestFirst})
+		if newestFirst {
+			slices.Reverse(events)
+		}
+		var got []emission
+		for _, e := range events {
+			for _, event := range e.AppCall.Events {
+				got = append(got, emission{e.At.Height, uint64(e.AppCall.GetCaller()), event.Words})
+			}
+		}
+		if !reflect.DeepEqual(got, m.emitted[app]) {
+			s.t.Errorf("newest first %t, an application's feed has\n%v, want\n%v", newestFirst, got, m.emitted[app])
+		}
+	}
+}
+
+// judgeEventsIn holds an entry of an account's feed to the events of its own call, and an adjustment to none.
+func (s *show) judgeEventsIn(m *puppetModel, e *api.Event) {
+	var id chain.MoveID
+	var got [][]uint64
+	for _, event := range e.AppCall.GetEvents() {
+		got = append(got, event.Words)
+	}
+	_ = id.UnmarshalText([]byte(e.Move.GetId())) // An adjustment has no move, and so no answer.
+	if !reflect.DeepEqual(got, m.answers[id].events) || e.Kind == api.EventKind_EVENT_KIND_ADJUSTMENT && e.AppCall.GetApp() == "" {
+		s.t.Errorf("a feed has %v, and should have the events %v", e, m.answers[id].events)
+	}
+}
+
 func (s *show) judgeFeed(m *puppetModel, key chain.Key, events []*api.Event) {
 	index, changes := m.indexes[key], map[uint64]int64{}
 	for _, e := range events {
-		switch e.Kind {
+		switch s.judgeEventsIn(m, e); e.Kind {
 		case api.EventKind_EVENT_KIND_DEPOSIT:
 			changes[e.At.Height] += int64(e.Received)
 		case api.EventKind_EVENT_KIND_TRANSFER, api.EventKind_EVENT_KIND_WITHDRAWAL, api.EventKind_EVENT_KIND_OTHER, api.EventKind_EVENT_KIND_ADJUSTMENT:

@@ -39,6 +39,12 @@ type puppetAnswer struct {
 	events [][]uint64
 }
 
+// emission is an event as an application's feed lists it.
+type emission struct {
+	height, caller uint64
+	words          []uint64
+}
+
 type puppetModel struct {
 	indexes  map[chain.Key]uint64
 	opened   uint64 // how many accounts there are
@@ -46,6 +52,7 @@ type puppetModel struct {
 	puppets  map[chain.AppID]puppet
 	answers  map[chain.MoveID]puppetAnswer
 	changes  map[uint64]map[uint64]int64 // what each block did to each balance, by account and height
+	emitted  map[chain.AppID][]emission
 }
 
 func (m *puppetModel) apply(id chain.ID, b *chain.Block) {
@@ -69,6 +76,9 @@ func (m *puppetModel) apply(id chain.ID, b *chain.Block) {
 			}
 		case chain.Call:
 			answer = m.call(from, b.Height, move)
+			for _, words := range answer.events {
+				m.emitted[move.App] = append(m.emitted[move.App], emission{b.Height, from, words})
+			}
 		}
 		m.answers[e.ID(id)] = answer
 	}

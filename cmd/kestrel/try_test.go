@@ -50,7 +50,14 @@ func TestFeedsShowWhatAnApplicationPaysAndCallsShowItsEvents(t *testing.T) {
 	index := term.run(`curl -sS --json '{"key": "` + waiter + `"}' "${KESTREL_REPLICAS%%,*}/kestrel.v1.Ledger/Account" | jq -r .account.index`)
 	term.fail(`kestrel call --app `+app+` --limit 7.00 $((`+index+` + 1))`, "invalid")
 	term.run(`kestrel call --app `+app+` --limit 7.00 `+index, "Event: "+index+" 700 1 1")
-	term.run(`kestrel feed --key waiter.key`, "+$7.00")
+	term.run(`kestrel feed --key waiter.key`, "+$7.00", "by application "+app)
+	term.run(`! kestrel feed --key waiter.key --json | grep words`) // A stranger's feed has no events.
+	event := "event [" + index + " 700 1 1]"
+	term.run(`kestrel feed`, event)
+	term.run(`kestrel app events `+app, event, "Calls with events: 1.")
+	term.run(`kestrel app events `+app+` --after $(kestrel app events `+app+` --json | jq -r .cursor)`, "Calls with events: 0.")
+	term.fail(`kestrel app events $(printf %064d 1)`, "no application")
+	term.run(`kestrel receipt `+app+` --out deployed.json >/dev/null && jq -r .statement.app deployed.json`, app)
 	term.run(`kestrel withdraw --key waiter.key 7.00 --wait`, "The money is in the recipient's account")
 }
 

@@ -138,21 +138,30 @@ func (w watcher) Result(ctx context.Context, m *api.MessageID) (*api.ResultRespo
 	if !v.executed(m) {
 		return nil, errBusy()
 	}
-	words, err := w.changesIn(ctx, v, m.Epoch, resultAccount(m.Number))
+	result, report, err := w.outcomeOf(ctx, v, m)
 	if err != nil {
 		return nil, err
+	}
+	return &api.ResultResponse{Verdict: verdict, Result: result, Report: report}, nil
+}
+
+// outcomeOf is what an executed call answered. It fails with "not_found" if that was dropped, and otherwise as changesIn does.
+func (w watcher) outcomeOf(ctx context.Context, v view, m *api.MessageID) (result []byte, _ *api.CallReport, _ error) {
+	words, err := w.changesIn(ctx, v, m.Epoch, resultAccount(m.Number))
+	if err != nil {
+		return nil, nil, err
 	}
 	if len(words) == 0 {
 		dropped, err := w.changesIn(ctx, v, m.Epoch, droppedResults)
 		if len(dropped) > 0 && dropped[0].turn <= m.Number+1 {
 			err = connect.NewError(connect.CodeNotFound, errors.New("that epoch had more results than a watcher keeps"))
 		}
-		return &api.ResultResponse{Verdict: verdict}, err
+		return nil, nil, err
 	}
 	row := make([]uint64, len(words))
 	for i, word := range words {
 		row[i] = word.gain
 	}
 	result, report := parseOutcome(row)
-	return &api.ResultResponse{Verdict: verdict, Result: result, Report: report}, nil
+	return result, report, nil
 }

@@ -15,13 +15,14 @@ import (
 // The first holds the number of the others and the start of the inbox's root, or zeros from an earlier release.
 // The others are in the order of their accounts, so that one account's are a few short reads.
 //
-//	account (4) | turn (4), with the flags | gain or loss (8) | height (8) | time (8)
+//	account (4) | turn (4), with the flags | gain or loss (8) | height (6) | application (2) | time (8)
 const (
 	changesDir = "changes"
 	changeSize = 32
 	inboxBytes = changeSize - 4
 	namedFlag  = 1 << 31
 	lossFlag   = 1 << 30
+	heightBits = 48
 	uncounted  = math.MaxUint32 // An earlier release wrote this, and no changes, if there were more than mostChanges.
 )
 
@@ -51,7 +52,7 @@ func encodeChanges(inbox chain.Hash, changes []change) []byte {
 		w.U32(uint32(c.account))
 		w.U32(c.turn)
 		w.U64(c.gain + c.loss)
-		w.U64(c.height)
+		w.U64(c.height | uint64(c.app)<<heightBits)
 		w.U64(uint64(c.time))
 	}
 	return w
@@ -59,6 +60,7 @@ func encodeChanges(inbox chain.Hash, changes []change) []byte {
 
 func decodeChange(r *wire.Reader) change {
 	c := change{account: chain.Account(r.U32()), turn: r.U32(), delta: delta{gain: r.U64()}, height: r.U64(), time: int64(r.U64())}
+	c.height, c.app = c.height%(1<<heightBits), uint16(c.height>>heightBits)
 	if c.turn&lossFlag != 0 {
 		c.delta = delta{loss: c.gain}
 	}

@@ -19,7 +19,8 @@ type change struct {
 	account chain.Account
 	// turn is 1 for the first message, and so on. The guest's start has 0, and its end follows the last message.
 	turn  uint32
-	named bool // The message names the account, so the ledger lists it in the account's feed.
+	named bool   // The message names the account, so the ledger lists it in the account's feed.
+	app   uint16 // This is the number of the application that the message called, if any.
 	delta
 	height uint64 // This is the block of the turn. It and the time are 0 until place has set them.
 	time   int64
@@ -236,7 +237,7 @@ func (e *epoch) note(turn uint32, m chain.Message, verdict byte, deltas map[chai
 			}
 			e.summed[account] = e.summed[account].plus(deltas[account])
 		default:
-			e.changes = append(e.changes, change{account: account, turn: turn, named: named(account), delta: deltas[account]})
+			e.changes = append(e.changes, change{account: account, turn: turn, named: named(account), app: uint16(m.App()), delta: deltas[account]})
 		}
 	}
 }

@@ -84,7 +84,8 @@ func TestAFileOfChangesGivesEachAccountItsOwn(t *testing.T) {
 		var kept epochVerdicts
 		for turn := range count {
 			kept.changes = append(kept.changes, change{
-				chain.Account(random.IntN(20)), turn, random.IntN(2) == 0, between(random.Uint64(), random.Uint64()), random.Uint64(), random.Int64(),
+				chain.Account(random.IntN(20)), turn, random.IntN(2) == 0, uint16(random.Uint32()), between(random.Uint64(), random.Uint64()),
+				random.Uint64N(1 << heightBits), random.Int64(),
 			})
 		}
 		epoch := uint64(number)

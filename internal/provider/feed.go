@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -26,20 +27,57 @@ const (
 // Feed takes the events from the ledger, which keeps them, and adds the verdicts and the changes, which only it knows.
 func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
 	feed, err := w.judgedFeed(ctx, r)
+	if connect.CodeOf(err) == connect.CodeDataLoss && r.Cursor == "" {
+		feed, err = w.feedFromOwnFloor(ctx, r, err)
+	}
 	if err == nil && !r.NewestFirst {
 		feed.EndAt(feed.Cursor)
 	}
 	return feed, err
 }
 
-func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
-	var account chain.Key
-	if err := account.UnmarshalText([]byte(r.Key)); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("key: %w", err))
+// feedFromOwnFloor is for a caller who asks for all that is kept. The replicas may keep blocks from before their oldest state, and a watcher
+// that has lost its disk cannot execute those. An application could have paid anyone in them, so its own floor lies after them.
+func (w watcher) feedFromOwnFloor(ctx context.Context, r *api.FeedRequest, loss error) (*api.FeedResponse, error) {
+	v := w.current()
+	unexecuted := w.auditProgress().trustedEpoch(v)
+	if unexecuted == 0 || !v.open.hasKernel() {
+		return nil, loss
 	}
-	feed, err := w.fetchFeed(ctx, r)
+	height, err := w.closeOf(ctx, v, unexecuted)
+	if prunedByAll(err) {
+		return nil, loss
+	} else if err != nil {
+		return nil, errBusy()
+	}
+	later := proto.CloneOf(r)
+	if later.Cursor, err = askAside(ctx, func(ctx context.Context) (string, error) { return w.feeds.CursorAt(ctx, "", height) }); err != nil {
+		return nil, errBusy()
+	}
+	feed, err := w.judgedFeed(ctx, later)
+	if connect.CodeOf(err) == connect.CodeOutOfRange { // What it has lost lies after those blocks.
+		return nil, loss
+	} else if err != nil {
+		return nil, err
+	}
+	feed.Floor = max(feed.Floor, height+1)
+	return feed, nil
+}
+
+func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
+	owner, err := ownerOf(r)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	feed, err := w.fetchFeed(ctx, &api.FeedRequest{Key: owner.key.String(), Limit: r.Limit, Cursor: r.Cursor, NewestFirst: r.NewestFirst})
 	if err != nil {
 		return nil, err
+	}
+	if owner.isApp {
+		feed.Events = nil // Anyone can pay the key that has the same bytes.
+		if r.NewestFirst && !feed.More {
+			feed.Cursor, feed.Resume = fmt.Sprint(less(feed.Floor, 1)), "" // The ledger goes back only for a key that has an account.
+		}
 	}
 	v, current, err := w.await(ctx, func(v view, _ ledgerHead) bool {
 		return v.height > feed.Height || v.height == feed.Height && v.whole()
@@ -47,26 +85,26 @@ func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedR
 	if err != nil {
 		return nil, err
 	}
-	err = addVerdicts(feed, account, r.NewestFirst, func(m *api.MessageID) (*api.VerdictResponse, error) {
+	err = addVerdicts(feed, owner.key, r.NewestFirst, func(m *api.MessageID) (*api.VerdictResponse, error) {
 		if m.Chain != w.chain.String() {
 			return nil, fmt.Errorf("its replica serves chain %s, and it watches %s", m.Chain, w.chain)
 		}
 		return w.verdict(ctx, v, m)
 	})
-	if err != nil || !v.traced && !feed.CustomGuest { // A watcher that is behind may have yet to see the first such guest.
+	if err != nil || !v.traced && !feed.CustomGuest && !owner.isApp { // A watcher that is behind may have yet to see the first such guest.
 		return feed, err
 	}
 	if !current {
 		return nil, connect.NewError(connect.CodeUnavailable, errCatchingUp)
 	}
-	holder, err := w.lookUpAccount(ctx, account)
+	account, exists, err := w.accountOf(ctx, owner)
 	if err != nil {
-		return nil, errBusy()
-	} else if holder == nil {
+		return nil, err
+	} else if !exists {
 		return feed, nil
 	}
 	given := feed.Cursor
-	if err := w.addChanges(ctx, v, r, chain.Account(holder.Index), feed); err != nil {
+	if err := w.addChanges(ctx, v, r, account, feed); err != nil {
 		return nil, err
 	}
 	err = daemon.Aside(ctx, func() error {

@@ -52,7 +52,7 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 	if r.NewestFirst {
 		first, last = last, first
 	}
-	done := 0
+	done, numbers := 0, map[*api.Event]uint16{}
 	for n := range w.epochsToRead(ctx, v, account, feed.Events, first, last, direction) {
 		changes, err := w.changesIn(ctx, v, n, account)
 		// People read newest first, and are better served by a gap.
@@ -67,18 +67,18 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 			feed.Cursor, feed.More = fmt.Sprint(boundary), true
 			break
 		}
-		feed.Events, done = withChanges(feed.Events, n, changes, after, before, direction), done+1
+		feed.Events, done = withChanges(feed.Events, n, changes, after, before, direction, numbers), done+1
 	}
 	slices.SortFunc(feed.Events, func(a, b *api.Event) int { return direction * a.Position().Compare(b.Position()) })
 	if limit := int(min(cmp.Or(r.Limit, feedEvents), feedEvents)); len(feed.Events) > limit {
 		feed.Events, feed.Cursor, feed.More = feed.Events[:limit], feed.Events[limit-1].Cursor, true
 	}
-	return nil
+	return w.describeCalls(ctx, v, feed.Events, numbers)
 }
 
 // withChanges corrects the events of an epoch's messages, and adds an adjustment for each other change between two positions.
-// It adds one more than an answer can hold, at most, from the end that the direction starts at.
-func withChanges(events []*api.Event, epoch uint64, changes []change, after, before api.Position, direction int) []*api.Event {
+// It adds one more than an answer can hold, at most, from the end that the direction starts at. It notes in apps which application made each.
+func withChanges(events []*api.Event, epoch uint64, changes []change, after, before api.Position, direction int, apps map[*api.Event]uint16) []*api.Event {
 	messages := map[uint32]*api.Event{}
 	for _, e := range events {
 		if m := e.GetMove().GetMessage(); m.GetEpoch() == epoch && !e.Settles() {
@@ -98,13 +98,25 @@ func withChanges(events []*api.Event, epoch uint64, changes []change, after, bef
 			e.Received, e.Sent = c.gain, c.loss
 		case !c.named && room > 0 && after.Compare(at) < 0 && at.Compare(before) < 0:
 			room--
-			events = append(events, &api.Event{
-				Cursor: at.Cursor(), Kind: api.EventKind_EVENT_KIND_ADJUSTMENT,
-				At: &api.Moment{Height: c.height, Time: timestamppb.New(time.UnixMilli(c.time))}, Received: c.gain, Sent: c.loss,
-			})
+			added := c.event(epoch, at)
+			events, apps[added] = append(events, added), c.app
 		}
 	}
 	return events
+}
+
+// event is the adjustment or the emission that stands for a change.
+func (c change) event(epoch uint64, at api.Position) *api.Event {
+	e := &api.Event{Cursor: at.Cursor(), At: &api.Moment{Height: c.height, Time: timestamppb.New(time.UnixMilli(c.time))}}
+	if c.app > 0 {
+		e.AppCall = &api.AppCall{Message: &api.MessageID{Epoch: epoch, Number: c.turn - 1}}
+	}
+	if isAppAccount(c.account) {
+		e.Kind, e.AppCall.Caller = api.EventKind_EVENT_KIND_EMISSION, new(uint32(c.gain))
+	} else {
+		e.Kind, e.Received, e.Sent = api.EventKind_EVENT_KIND_ADJUSTMENT, c.gain, c.loss
+	}
+	return e
 }
 
 // changesIn returns a list of its own. It fails with "unavailable" if it does not know yet, and with "data_loss" if it never will.
@@ -148,7 +160,7 @@ func (w watcher) standingChanges(ctx context.Context, v view, epoch uint64, end 
 		}
 	}
 	changes, err := w.pastChanges(epoch, end, inbox, account)
-	if err != nil || account >= abi.MaxAccounts { // A result has no place in a feed.
+	if err != nil || account >= abi.MaxAccounts && !isAppAccount(account) { // A result has no place in a feed.
 		return changes, err
 	}
 	for _, c := range slices.Backward(changes) {

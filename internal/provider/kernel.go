@@ -54,9 +54,11 @@ func (e *executor) executeKernel(ctx context.Context, messages []chain.Hash) err
 		if err := t.watch(func() error { return e.executeAll(ctx, messages[call:call+1]) }); err != nil {
 			return err
 		}
-		turn := e.live.Messages()
-		e.open.keepAnswer(turn, outcomeWords(apps.LastOutcome(e.live)))
-		e.open.note(turn, chain.ParseMessage(messages[call]), e.open.verdicts[turn-1], t.deltas)
+		turn, m, outcome := e.live.Messages(), chain.ParseMessage(messages[call]), apps.LastOutcome(e.live)
+		if e.open.keepAnswer(turn, outcomeWords(outcome)); outcome.Events > 0 {
+			e.open.noteEmission(turn, m)
+		}
+		e.open.note(turn, m, e.open.verdicts[turn-1], t.deltas)
 		messages = messages[call+1:]
 	}
 }

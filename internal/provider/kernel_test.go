@@ -77,7 +77,7 @@ func TestAWatcherSaysWhatEachCallDidAndRaisesNoAlarm(t *testing.T) {
 		t.Errorf("the verdicts are %v", got)
 	}
 	for account, want := range []change{{named: true, delta: delta{loss: 30}}, {account: 1, delta: delta{gain: 20}}} {
-		want.turn, want.height = first+3, b.Height
+		want.turn, want.height, want.app = first+3, b.Height, 1
 		if got := executed.outcome().changesOf(chain.Account(account)); !slices.Equal(got, []change{want}) {
 			t.Errorf("account %d has the changes %+v", account, got)
 		}
@@ -116,11 +116,12 @@ func TestAnOrdinaryCallIsTriedWhileLongTrialsQueue(t *testing.T) { // bug 3123
 	if trial, err := try(loop); err != nil || trial.Status != abi.OutOfFuel || trial.Fuel < 1<<20 {
 		t.Errorf("the loop gives %+v, %v", trial, err)
 	}
-	trying <- struct{}{}
-	defer func() { <-trying }()
-	if trial, err := try(app); err != nil || string(trial.Result) != "hello" {
-		t.Errorf("it gives %+v, %v", trial, err)
-	}
+	w.must(longTrials.Do(t.Context(), func() error {
+		if trial, err := try(app); err != nil || string(trial.Result) != "hello" {
+			t.Errorf("it gives %+v, %v", trial, err)
+		}
+		return nil
+	}))
 }
 
 // Each faulty kernel skips one addition or subtraction of registers. A watcher must notice all that change the sum.

@@ -160,7 +160,8 @@ type ends struct {
 	closes  *lru.Cache[uint64, uint64] // These are heights.
 	floors  *lru.Cache[uint64, uint64] // These are epochs, by the heights at which feeds have begun.
 	inboxes *lru.Cache[uint64, chain.Hash]
-	times   *lru.Cache[uint64, int64] // These are of blocks, by their heights.
+	times   *lru.Cache[uint64, int64]  // These are of blocks, by their heights.
+	apps    *lru.Cache[uint64, string] // These are ids, by the applications' numbers.
 }
 
 func newEnds() *ends {
@@ -170,7 +171,8 @@ func newEnds() *ends {
 	floors, _ := lru.New[uint64, uint64](size)
 	inboxes, _ := lru.New[uint64, chain.Hash](size)
 	times, _ := lru.New[uint64, int64](size)
-	return &ends{roots, closes, floors, inboxes, times}
+	apps, _ := lru.New[uint64, string](size)
+	return &ends{roots, closes, floors, inboxes, times, apps}
 }
 
 // noteInbox takes what the ledger has said of a closed epoch.

@@ -28,6 +28,9 @@ const (
 
 // listEntry is beyond every real account, and every result's.
 func listEntry(level int, account chain.Account) chain.Account {
+	if isAppAccount(account) {
+		return account + chain.Account(level+1)*(abi.MaxApplications+1)
+	}
 	return droppedResults + 1 + chain.Account(level)*(wholeList+1) + account
 }
 

@@ -42,6 +42,10 @@ func (a archivedWorld) Follow(ctx context.Context, r *api.FollowRequest, stream 
 	return servedWorld{world: &w}.Follow(ctx, r, stream)
 }
 
+func (a archivedWorld) Application(context.Context, *api.ApplicationRequest) (*api.ApplicationResponse, error) {
+	return &api.ApplicationResponse{Height: a.world.ledger.Height(), Application: &api.Application{Id: a.world.ledger.ApplicationAt(1).ID.String(), Number: 1}}, nil
+}
+
 func (a archivedWorld) RoundTrip(r *http.Request) (*http.Response, error) {
 	return serve(r, a, keptParts{world: a.world})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/appabi"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/apps"
 )
 
@@ -26,8 +25,8 @@ const mostPayments = 100
 // caller's own turn at the port, so nobody can keep others' trials waiting by asking for many.
 const briefSteps = 1 << 18
 
-// trying has room for one longer trial in the whole process, so those can take only one core from the executor.
-var trying = make(chan struct{}, 1)
+// longTrials run one at a time in the whole process, so they can take only one core from the executor.
+var longTrials daemon.Rota
 
 // deployed is an application in a view that holds all that was saved when a request began.
 type deployed struct {
@@ -37,22 +36,29 @@ type deployed struct {
 	number uint32
 }
 
-// findApplication asks the ledger for an application's number, since the kernel knows no ids.
-func (w watcher) findApplication(ctx context.Context, id string) (d deployed, _ error) {
+// numberOf asks the ledger, since the kernel knows no ids.
+func (w watcher) numberOf(ctx context.Context, id chain.AppID) (uint32, error) {
+	said, err := askAside(ctx, func(ctx context.Context) (*api.ApplicationResponse, error) { return w.feeds.Application(ctx, id) })
+	if err != nil {
+		return 0, errBusy()
+	} else if said.Application == nil {
+		return 0, connect.NewError(connect.CodeNotFound, fmt.Errorf("no application %s is deployed on this chain, as of block %d", id, said.Height))
+	}
+	return said.Application.Number, nil
+}
+
+func (w watcher) findApplication(ctx context.Context, id string) (d deployed, err error) {
 	if err := d.id.UnmarshalText([]byte(id)); err != nil {
 		return d, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("app: %w", err))
 	}
-	said, err := askAside(ctx, func(ctx context.Context) (*api.ApplicationResponse, error) { return w.feeds.Application(ctx, d.id) })
-	if err != nil {
-		return d, errBusy()
-	} else if said.Application == nil {
-		return d, connect.NewError(connect.CodeNotFound, fmt.Errorf("no application %s is deployed on this chain, as of block %d", d.id, said.Height))
+	if d.number, err = w.numberOf(ctx, d.id); err != nil {
+		return d, err
 	}
 	if d.view, err = w.newestView(ctx); err != nil {
 		return d, err
 	}
 	var found bool
-	if d.number = said.Application.Number; d.applications.memory != nil {
+	if d.applications.memory != nil {
 		d.App, found = apps.Find(d.applications.memory, d.number)
 	}
 	if !found {
@@ -134,7 +140,7 @@ func (d deployed) try(ctx context.Context, call chain.Call, from chain.Account, 
 		return trial, nil
 	}
 	return askAside(ctx, func(ctx context.Context) (apps.Trial, error) {
-		err = wait.Holding(ctx, trying, func() error {
+		err = longTrials.Do(ctx, func() error {
 			trial, err = apps.Try(d.applications.memory, messages)
 			return err
 		})

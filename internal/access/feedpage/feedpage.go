@@ -12,7 +12,7 @@ import (
 // given. If a restore has undone that since, Tie fails, so it never ties an old page to the new history.
 func Tie(ctx context.Context, ledger *client.Client, page *api.FeedResponse, given string, newestFirst bool) (err error) {
 	for _, e := range page.Events {
-		if height := e.At.GetHeight(); e.Kind == api.EventKind_EVENT_KIND_ADJUSTMENT {
+		if height := e.At.GetHeight(); e.Kind == api.EventKind_EVENT_KIND_ADJUSTMENT || e.Kind == api.EventKind_EVENT_KIND_EMISSION {
 			e.Place(e.Position(), api.Stamp{Time: uint64(e.At.GetTime().AsTime().UnixMilli()), Era: page.EraAt(height)})
 		}
 	}

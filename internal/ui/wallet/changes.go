@@ -22,11 +22,12 @@ type change struct {
 	time           time.Time // It is set only for an adjustment.
 	received, sent uint64
 	status         uint32
+	call           string // It is the encoding of the event's AppCall, which can be compared.
 }
 
 func changesIn(page *api.FeedResponse, end api.Position) (changes []change) {
 	for _, e := range page.Events {
-		c := change{at: e.Position(), received: e.Received, sent: e.Sent}
+		c := change{at: e.Position(), received: e.Received, sent: e.Sent, call: encodeCall(e.AppCall)}
 		switch {
 		case c.at.Compare(end) > 0:
 			continue
@@ -116,13 +117,13 @@ func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page 
 			})
 			e.Verdict = api.NewVerdict(agreed[i].status, e.Move.Message.Epoch, confirmed)
 		}
-		e.Received, e.Sent = agreed[i].received, agreed[i].sent
+		e.Received, e.Sent, e.AppCall = agreed[i].received, agreed[i].sent, decodeCall(agreed[i].call)
 	}
 	for _, c := range agreed {
 		if c.adjustment && c.at.Compare(after) > 0 {
 			page.Events = append(page.Events, &api.Event{
 				Cursor: c.at.Cursor(), Kind: api.EventKind_EVENT_KIND_ADJUSTMENT,
-				At: &api.Moment{Height: c.at.Height, Time: timestamppb.New(c.time)}, Received: c.received, Sent: c.sent,
+				At: &api.Moment{Height: c.at.Height, Time: timestamppb.New(c.time)}, Received: c.received, Sent: c.sent, AppCall: decodeCall(c.call),
 			})
 		}
 	}

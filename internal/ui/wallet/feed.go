@@ -202,6 +202,7 @@ func eventLine(e *api.Event, account chain.Key) string {
 	} else if e.LedgerIn < e.LedgerOut {
 		words = append(words, "[ledger -"+phrase.Dollars(e.LedgerOut-e.LedgerIn)+"]")
 	}
+	words = append(words, describeAppCall(e)...)
 	if tag := e.Move.GetTag(); tag != "" {
 		words = append(words, "tag "+tag)
 	}
