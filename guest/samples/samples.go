@@ -5,6 +5,7 @@ import _ "embed"
 
 //go:generate go run ../../cmd/kestrel app build ../../examples/swap/swap.c -o swap.app
 //go:generate go run ../../cmd/kestrel app build testdata/loop.c -o loop.app
+//go:generate go run ../../cmd/kestrel app build ../appbuild/template/tickets.c -o tickets.app
 
 var (
 	//go:embed swap.app

@@ -2,6 +2,7 @@ import { create } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex } from '@noble/hashes/utils.js';
 
+import { Applications } from './applications.js';
 import { checkBigints, checkOptions, checkRequest } from './arguments.js';
 import { submitInParts } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, rebidMs, type Market } from './bid.js';
@@ -141,6 +142,8 @@ type Failing<F> = F extends (request: infer Request) => infer Answer ? (request:
 export class Client {
   /** The ledger's queries, as in api/ledger.proto, each of which fails over between the replicas. */
   readonly ledger: { [Name in keyof Queries]: Failing<Queries[Name]> };
+  /** The kernel's applications. */
+  readonly apps: Applications;
 
   readonly #replicas: Failover;
   readonly #addresses: number;
@@ -157,6 +160,7 @@ export class Client {
     this.#addresses = replicas.length;
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
     this.#feeds = watchers.map((address) => dial(Watcher, address, fetch, MAX_FEED_ANSWER));
+    this.apps = new Applications(this, this.#feeds, (options) => this.#chainId(options));
     this.#providers = providers.map((address) => ({
       address: withoutPassword(address),
       rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER),
@@ -627,7 +631,7 @@ export class Client {
     return { verdict: agreedVerdict(message, verdicts), result: answers[0]!.result };
   }
 
-  /** Reads up to 4,096 bytes of the application's own state as of the newest block. That is the word of the first watcher to answer. */
+  /** Reads up to 4,096 bytes of a raw guest's own state as of the newest block. That is the word of the first watcher to answer. */
   async read(offset: number, length: number, options: CallOptions = {}): Promise<ReadResponse> {
     const request = { chain: await this.#chainId(options), offset, length };
     checkRequest(Watcher.method.read, request);

@@ -1,9 +1,10 @@
 // Joining Kestrel's verdicts to the ledger's feed, as a watcher's own Feed does.
 
-import { create } from '@bufbuild/protobuf';
+import { create, toJsonString } from '@bufbuild/protobuf';
 
 import { formatAddress, parseAddress } from './address.js';
 import {
+  AppCallSchema,
   EventKind,
   EventSchema,
   type Event,
@@ -31,6 +32,10 @@ const REJECTIONS: Record<string, string> = {
   overdraft: 'the account held less than the amount',
   overflow: 'the recipient would hold more than an account can',
   invalid: 'it was not a valid request',
+  out_of_fuel: "the application needed more than the call's allowance",
+  fault: "the application broke a rule of the kernel's",
+  no_room: "the application's storage needed more cells than have been bought for it",
+  over_limit: "the application asked for more money than the call's limit",
   unanswered: 'its program stopped before it had answered, which is a fault in that program',
 };
 const FATES = {
@@ -81,6 +86,8 @@ function position(cursor: string): bigint {
   return (BigInt(height) << 32n) + BigInt(index);
 }
 
+const textOf = (call: Event['appCall']) => call && toJsonString(AppCallSchema, call);
+
 /** Gives the cursor of an adjustment, which each watcher has told. */
 function agreedCursors(copies: Event[]): { cursor: string; resume: string } {
   const [cursor = '', ...others] = new Set(copies.map((e) => e.resume));
@@ -113,7 +120,7 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
   if (more && query.cursor && order(end, query) <= 0) throw new Error("a watcher's feed does not go on");
   const within = (e: Event) => order(e, end) <= 0 && (!query.cursor || order(e, query) > 0);
   const told = pages.map((page) => page.events.filter((e) => within(e) && (isMessage(e) || e.kind === EventKind.ADJUSTMENT)));
-  const sums = told.map((events) => events.map((e) => [position(e.cursor), e.kind, e.received, e.sent]).join(' '));
+  const sums = told.map((events) => events.map((e) => [position(e.cursor), e.kind, e.received, e.sent, textOf(e.appCall)]).join(' '));
   if (new Set(sums).size > 1) throw new NoVerdict(DISAGREE);
   const events = feed.events.filter(within).map((e) => {
     if (!isMessage(e)) return e;
@@ -121,11 +128,17 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
     if (theirs.length < pages.length || theirs.some((other) => !other.verdict))
       throw new Error(`the watchers give no verdict at ${e.cursor}`);
     const verdicts = theirs.map((other) => other.verdict!);
-    return { ...e, verdict: e.verdict ?? agreedVerdict(e.move!.message!, verdicts), received: theirs[0]!.received, sent: theirs[0]!.sent };
+    return {
+      ...e,
+      verdict: e.verdict ?? agreedVerdict(e.move!.message!, verdicts),
+      received: theirs[0]!.received,
+      sent: theirs[0]!.sent,
+      appCall: theirs[0]!.appCall,
+    };
   });
-  for (const [i, { kind, at, received, sent }] of told[0]!.entries()) {
+  for (const [i, { kind, at, received, sent, appCall }] of told[0]!.entries()) {
     if (kind !== EventKind.ADJUSTMENT) continue;
-    events.push(create(EventSchema, { kind, ...agreedCursors(told.map((list) => list[i]!)), at, received, sent }));
+    events.push(create(EventSchema, { kind, ...agreedCursors(told.map((list) => list[i]!)), at, received, sent, appCall }));
   }
   return { ...feed, events: events.sort(order), cursor: end.cursor, more };
 }

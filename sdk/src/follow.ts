@@ -41,13 +41,22 @@ function endsFeed(error: unknown): boolean {
 export async function* followFeed(
   client: Pick<Client, 'feed'>,
   query: { key: string; cursor?: string },
-  { signal, onError }: FollowOptions = {},
+  options: FollowOptions = {},
 ): AsyncGenerator<FeedResponse, never> {
   checkKeys('the query', query, ['key', 'cursor']);
-  let { key, cursor = '' } = query;
+  const { key, cursor = '' } = query;
   if (typeof key !== 'string' || typeof cursor !== 'string') throw new TypeError('the key and the cursor must be strings');
+  return yield* followPages((cursor, signal) => client.feed({ key, cursor }, { signal }), cursor, options);
+}
+
+/** Is `followFeed` for any source of pages. */
+export async function* followPages(
+  ask: (cursor: string, signal?: AbortSignal) => Promise<FeedResponse>,
+  cursor: string,
+  { signal, onError }: FollowOptions,
+): AsyncGenerator<FeedResponse, never> {
   for (;;) {
-    const page: FeedResponse | void = await client.feed({ key, cursor }, { signal }).catch((error) => {
+    const page: FeedResponse | void = await ask(cursor, signal).catch((error) => {
       if (signal?.aborted || endsFeed(error)) throw error;
       onError?.(error);
     });

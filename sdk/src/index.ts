@@ -2,6 +2,7 @@
 
 export { ESCROW, formatAddress, parseAddress } from './address.js';
 export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
+export { allowanceAfter, dataOf, wordsOf, type Applications, type Outcome, type PlannedCall } from './applications.js';
 export { MAX_BATCH } from './batch.js';
 export { accountFeeLimit, chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';
 export {

@@ -11,7 +11,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 
-import { Client, Key } from '@kestrel-bridge/client';
+import { Client, dataOf, Key, wordsOf } from '@kestrel-bridge/client';
 
 const root = new URL('..', import.meta.url);
 
@@ -56,4 +56,31 @@ test('deploys the swap once, buys it room, and calls it within a limit', { timeo
   assert.equal((await client.ledger.application({ by: { case: 'id', value: app } })).application.room, 111n);
   await assert.rejects(client.send(key, { ...buy, app: '1'.repeat(64) }), { reason: 'unknown_application' });
   await assert.rejects(client.send(key, { kind: 'room', app, cells: 10n, maxRoomFee: 9n }), { reason: 'room_too_dear' });
+
+  await t.test('and with `apps`, tries an application, calls it once, reads it, and follows its events', async () => {
+    const { apps } = client;
+    const tickets = await apps.deploy(key, 'tickets-1', readFileSync(new URL('../guest/samples/tickets.app', root)), { cells: 0n });
+    const three = { app: tickets, data: dataOf(3n), limit: 6_00n };
+    assert.equal((await apps.dryRun(key.address, { ...three, limit: 0n })).rejection, 'over_limit');
+    assert.ok((await apps.estimate(key.address, three)).allowance >= 16_384n);
+    const bought = await apps.call(key, 'three', three);
+    assert.deepEqual([bought.verdict.accepted, wordsOf(bought.result), bought.report.events[0].words[1]], [true, [3n], 3n]);
+    assert.equal((await apps.call(key, 'three', three)).id, bought.id);
+    assert.equal((await apps.read(tickets, 0, 8)).holds, 6_00n);
+    assert.equal((await apps.call(key, 'greedy', { ...three, limit: 1n })).verdict.rejection, 'over_limit'); // bug 3324
+    await assert.rejects(apps.call(key, 'nobody', { ...three, app: '1'.repeat(64) }), /no application/);
+
+    const emitted = [];
+    for await (const page of apps.followEvents({ app: tickets })) {
+      if (emitted.push(...page.events.map((e) => e.appCall.events[0].words[1])) === 1 && page.events.length > 0)
+        await apps.call(key, 'two', { ...three, data: dataOf(2n) });
+      if (emitted.length > 1) break;
+    }
+    assert.deepEqual(emitted, [3n, 2n]);
+    const { events } = await client.feed({ key: key.address, newestFirst: true });
+    assert.deepEqual(
+      events.flatMap((e) => e.appCall?.events ?? []).map((e) => e.words[1]),
+      [2n, 3n],
+    );
+  });
 });

@@ -70,6 +70,7 @@ export class Form {
 
   /** Types a fast withdrawal in, so that its price is shown afresh. Signing it then makes no second order. */
   fill(entry: Entry) {
+    if (entry.order.move.kind !== 'withdraw') return;
     const { kind, to, amount, tag = '' } = entry.order.move;
     this.#again = entry;
     const fields = this.#fields;

@@ -14,10 +14,12 @@ const RESULT_MS = 3_600_000;
 /** A saved move as it stands now, however many events it has led to. A stake's return and an adjustment are given the same form. */
 export interface Item {
   move: Pick<Move, 'id' | 'kind' | 'sender' | 'to' | 'amount' | 'saved' | 'message' | 'withdrawal'> &
-    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey' | 'refund' | 'tag'>>;
+    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey' | 'refund' | 'tag' | 'app'>>;
   verdict?: Event['verdict'];
   /** What a call or an adjustment added to the balance in Kestrel. It is negative for a loss. */
   change?: bigint;
+  /** The application behind it, and the events of the account's own call. */
+  appCall?: Event['appCall'];
 }
 type Move = NonNullable<Event['move']>;
 
@@ -69,7 +71,7 @@ export class History {
       const kind = e.kind === EventKind.ADJUSTMENT ? 'adjustment' : 'return';
       const move = e.move ?? { id: e.cursor, kind, sender: this.key, to: '', amount: e.received + e.sent, saved: e.at };
       const change = ['call', 'adjustment'].includes(move.kind) ? e.received - e.sent : undefined;
-      items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict, change });
+      items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict, change, appCall: e.appCall });
     }
     this.page = { height: feed.height, items: [...items.values()], newer: Boolean(cursor), older: feed.more ? feed.cursor : undefined };
     this.#shown = `${head} ${cursor}`;

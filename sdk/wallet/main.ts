@@ -16,6 +16,7 @@ import {
 } from '../src/index.js';
 import { activity, storedActivity } from './activity.js';
 import { Audit } from './audit.js';
+import { CallForm } from './call.js';
 import { h, number, show } from './dom.js';
 import { Form } from './form.js';
 import { History } from './history.js';
@@ -49,6 +50,7 @@ class Wallet {
   readonly #outbox: Outbox;
   readonly #history: History;
   readonly #form: Form;
+  readonly #callForm: CallForm;
   #standing?: Standing;
   #inKestrel?: BalanceResponse;
   #balanceAsOf?: string; // the hash of the newest block when that was asked for
@@ -78,6 +80,7 @@ class Wallet {
     );
     this.#history = new History(this.client, key.address);
     this.#form = new Form(this.client, key.address, (request) => this.#start(key, request));
+    this.#callForm = new CallForm(this.client, key.address, (request) => this.#start(key, request));
   }
 
   async run() {
@@ -129,7 +132,8 @@ class Wallet {
       if (requote) return this.#form.fill(entry);
       if (resent.serial === entry.serial && Date.now() < resent.at + DOUBLE_CLICK_MS) return;
       resent = { serial: entry.serial, at: Date.now() };
-      const move = { ...entry.order.move, ...(accountFee && { maxAccountFee: BigInt(accountFee) }) };
+      const { move: old } = entry.order;
+      const move = old.kind !== 'call' && accountFee ? { ...old, maxAccountFee: BigInt(accountFee) } : old;
       return this.#outbox.retry(
         entry,
         { maxTip: BigInt(maxTip!), free: Boolean(free), moveFee: free ? undefined : this.#standing?.constants.moveFee },
@@ -189,7 +193,7 @@ class Wallet {
       ledger.account({ by: { case: 'key', value: this.key.address } }),
     ]);
     const unmade = this.#entries.filter((e) => e.state === 'sending' || mayRetry(e));
-    const recipients = new Set(unmade.map((e) => e.order.move.to)); // A restore can take an account away, so all are asked after.
+    const recipients = new Set(unmade.flatMap((e) => e.order.move.to ?? [])); // A restore can take an account away, so all are asked after.
     await Promise.all(
       [...recipients].map(async (to) =>
         this.#recipients.set(to, Boolean((await ledger.account({ by: { case: 'key', value: to } })).account)),
@@ -267,6 +271,7 @@ class Wallet {
     };
     show(element('activity'), activity(this.key.address, this.#history.page, facts));
     this.#form.update(facts);
+    this.#callForm.update(facts);
   }
 
   #kestrelNote(): string {

@@ -2,7 +2,8 @@
 
 import { accountFeeLimit, chooseTip, ESCROW, goingRate, formatDollars as dollars } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, RatesResponse, StatusResponse } from '../src/index.js';
-import { mayUseFreeWithdrawal, sameMove, THIS_TAB, type Entry, type Payment, type Terms } from './store.js';
+import { mostCost } from '../src/bid.js';
+import { mayUseFreeWithdrawal, sameMove, THIS_TAB, type Entry, type PageMove, type Payment, type Terms } from './store.js';
 
 /** What the page last heard from the ledger. */
 export interface Standing {
@@ -90,7 +91,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
 }
 
 /** Says why no deposit is taken now, if the move is one. */
-export function depositBar(kind: Payment['kind'], { alarmed, unwatched }: Facts): string | undefined {
+export function depositBar(kind: PageMove['kind'], { alarmed, unwatched }: Facts): string | undefined {
   if (kind !== 'deposit' || !(alarmed || unwatched)) return undefined;
   const cause = alarmed ? 'an alarm stands' : 'no watcher vouches for the chain';
   return `No deposit is taken while ${cause}, since the money could be lost. The top of this page says why.`;
@@ -129,17 +130,17 @@ const uncounted = (entries: Entry[], height?: bigint) =>
 const sum = (amounts: bigint[]) => amounts.reduce((a, b) => a + b, 0n);
 
 function leavingKestrel({ entries, inKestrel }: Facts): bigint {
-  return sum(uncounted(entries, inKestrel?.unconfirmed?.height).map(({ order: { move } }) => (fromKestrel(move) ? move.amount : 0n)));
+  return sum(
+    uncounted(entries, inKestrel?.unconfirmed?.height).map(({ order: { move } }) =>
+      move.kind === 'call' ? (move.limit ?? 0n) : fromKestrel(move) ? move.amount : 0n,
+    ),
+  );
 }
 
 /** The most that the moves under way may take from the ledger balance. */
 function leavingLedger({ entries, standing: { accountHeight, constants } }: Facts): bigint {
   const charged = uncounted(entries, accountHeight).filter((e) => !e.free && e.least === undefined);
-  return sum(
-    charged.map(
-      ({ order: { move }, maxTip }) => (fromKestrel(move) ? 0n : move.amount) + constants.moveFee + (move.maxAccountFee ?? 0n) + maxTip,
-    ),
-  );
+  return sum(charged.map(({ order: { move }, maxTip }) => mostCost(constants, move) + maxTip));
 }
 
 /** Gives the largest amount for a kind of move, after its fee and the moves under way. It throws if that is not known. */

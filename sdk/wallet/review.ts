@@ -4,10 +4,12 @@ import { formatDollars as dollars } from '../src/index.js';
 import { h, show } from './dom.js';
 import type { Request } from './outbox.js';
 import { DOUBLE_CLICK_MS, element } from './page.js';
+import type { Payment } from './store.js';
 import { NOUNS } from './words.js';
 
 /** A move that the form would sign, and all that it showed with it. */
 export interface Proposal extends Request {
+  move: Payment;
   about: string;
   toSelf: boolean;
   /** The chain's name. */
@@ -15,26 +17,33 @@ export interface Proposal extends Request {
   costs: () => unknown;
 }
 
-/** Says whether the user agrees. The address is shown whole, since one can be made to match the ends of another. */
+/** An address or an id is shown whole, since one can be made to match the ends of another. */
+export const grouped = (text: string) =>
+  h(
+    'p.hex.address',
+    text.match(/.{1,4}/g)!.map((group) => h('span', group)),
+  );
+
+/** Says whether the user agrees to a payment. */
 export function review({ move, terms: { least }, about, toSelf, chain, costs }: Proposal): Promise<boolean> {
-  const [dialog, confirm] = [element<HTMLDialogElement>('review'), element<HTMLButtonElement>('confirm')];
-  if (dialog.open) return Promise.resolve(false);
-  show(element('review-title'), `${least === undefined ? NOUNS[move.kind] : 'Fast withdrawal'} of ${dollars(move.amount)}`);
-  show(
-    element('reviewed'),
+  return confirm(`${least === undefined ? NOUNS[move.kind] : 'Fast withdrawal'} of ${dollars(move.amount)}`, [
     h('p.note', about, ` The chain is “${chain}”.`),
     h('p', toSelf ? 'To your own address:' : 'To this address. Check all of it:'),
-    h(
-      'p.hex.address',
-      move.to.match(/.{1,4}/g)!.map((group) => h('span', group)),
-    ),
+    grouped(move.to),
     move.tag && h('p', 'With the tag ', h('b', move.tag), ', which anyone can read.'),
     costs(),
-    h('p.note', 'Once it is signed, it cannot be called back.'),
-  );
-  confirm.disabled = true;
-  const timer = setTimeout(() => (confirm.disabled = false), DOUBLE_CLICK_MS);
-  confirm.onclick = () => dialog.close('sign');
+  ]);
+}
+
+/** Says whether the user agrees to sign what is shown. */
+export function confirm(title: string, shown: unknown[]): Promise<boolean> {
+  const [dialog, button] = [element<HTMLDialogElement>('review'), element<HTMLButtonElement>('confirm')];
+  if (dialog.open) return Promise.resolve(false);
+  show(element('review-title'), title);
+  show(element('reviewed'), shown, h('p.note', 'Once it is signed, it cannot be called back.'));
+  button.disabled = true;
+  const timer = setTimeout(() => (button.disabled = false), DOUBLE_CLICK_MS);
+  button.onclick = () => dialog.close('sign');
   element('go-back').onclick = () => dialog.close();
   dialog.returnValue = '';
   dialog.showModal();

@@ -108,6 +108,7 @@ func sumSeats(seats []*api.Seat) *bonds {
 type found struct {
 	Move    apiJSON `json:"move"`
 	Verdict apiJSON `json:"verdict"` // on it, if a watcher serves the page and knows
+	foundApplication
 
 	Account     apiJSON        `json:"account"`
 	Voters      []voters.Voter `json:"voters"`      // its seat, if it has one that votes
@@ -147,9 +148,12 @@ func (e *Explorer) search(ctx context.Context, query string) (found, error) {
 func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
 	answer, err := e.Ledger.Move(ctx, id)
 	if answer.GetMove() == nil {
+		if app := e.application(ctx, id, nil); app != (foundApplication{}) {
+			return found{foundApplication: app}, nil
+		}
 		return found{UnsavedAt: answer.GetHeight()}, err
 	}
-	f := found{Move: apiJSON{answer.Move}}
+	f := found{Move: apiJSON{answer.Move}, foundApplication: e.application(ctx, id, answer.Move)}
 	if m := answer.Move.Message; m != nil && e.Watcher != nil {
 		// The page asks again each second, so no desk need wait for a verdict.
 		brief, cancel := context.WithTimeout(ctx, patience/4)

@@ -1,5 +1,6 @@
 // What a search finds: a withdrawal and its timeline, another move, or an account.
 
+import { applicationCards, outcomeCard } from './application.js';
 import { capital, card, clock, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
 import { delayOf } from './home.js';
 import { seatRows } from './seats.js';
@@ -11,7 +12,8 @@ export async function findPage({ ask, overview, argument }) {
   const query = new URLSearchParams('q=' + argument).get('q');
   const found = await ask('search', { q: query });
   if (found.move?.withdrawal) return withdrawal(found.move, found.verdict, overview.status);
-  if (found.move) return move(found.move, found.verdict, overview.watcher);
+  if (found.move) return [move(found.move, found.verdict, overview.watcher), outcomeCard(found), applicationCards(found)];
+  if (found.application) return [lead('This is an application.', h('span.hex', found.application.id)), applicationCards(found)];
   if (found.account) return account(found);
   if (found.unsaved_at) return unsaved(query, found.unsaved_at);
   return [
@@ -167,8 +169,8 @@ function account({ account, withdrawals: { withdrawals, more, floor }, verdicts,
 }
 
 // Only money that is known to have moved has a sign, so an overdraft never reads as a credit.
-function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledger_out: taken }, me) {
-  const m = move ?? { id: me, sender: me }; // A stake's return and an adjustment have no move.
+function event({ kind, at, move, received, sent, verdict, app_call: call, ledger_in: added, ledger_out: taken }, me) {
+  const m = move ?? { id: call?.app ?? me, sender: me, app: call?.app }; // A stake's return and an adjustment have no move.
   const word = kind === 'EVENT_KIND_OTHER' ? m.kind : kind.replace('EVENT_KIND_', '').toLowerCase();
   // What a deposit to oneself has sent is in the ledger's change, further on.
   const moved = word === 'deposit' && received > 0 ? `+${dollars(received)} in Kestrel`
@@ -179,6 +181,6 @@ function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledg
   return h('li', h('a.row', { href: `#/find/${m.id}` },
     h('b', capital(word), ' ', moved || hasSum(m) && `(${dollars(m.amount)})`),
     h('span.grow', clock(at.time), other && [` · ${side} `, h('span.hex', { title: other }, `${other.slice(0, 10)}…${other.slice(-6)}`)],
-      m.tag && ` · tag ${m.tag}`, fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + dollars(change) : '−' + dollars(-change)}`),
+      call?.events.map(e => ` · event ${e.words.join(' ')}`), m.tag && ` · tag ${m.tag}`, fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + dollars(change) : '−' + dollars(-change)}`),
     verdict ? verdictTag(verdict) : needsVerdict && tag('plain', 'no verdict')));
 }

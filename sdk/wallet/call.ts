@@ -1,0 +1,173 @@
+// The form that calls an application. A watcher tries the call as it is typed, and what is signed is what was reviewed.
+
+import { ConnectError, Code } from '@connectrpc/connect';
+
+import { afterTrial, type AppCall, type PlannedCall } from '../src/applications.js';
+import { mostCost } from '../src/bid.js';
+import { chooseTip, dataOf, formatDollars as dollars, parseDollars, wordsOf, type Client, type TryResponse } from '../src/index.js';
+import { facts, h, number, show } from './dom.js';
+import { SentAlready, type Request } from './outbox.js';
+import { element, on } from './page.js';
+import type { Facts } from './preview.js';
+import { confirm, grouped } from './review.js';
+import { sameMove } from './store.js';
+import { sentence } from './words.js';
+
+/** How old a dry run may grow before it is made again. */
+const TRIAL_MS = 3000;
+const MOST_WORDS = 30;
+
+/** A watcher's dry run of the call that `about` names, or why there is none. */
+interface Tried {
+  about: string;
+  trial?: TryResponse;
+  failure?: unknown;
+}
+
+export class CallForm {
+  readonly #fields = element<HTMLFormElement>('call').elements as unknown as Record<
+    'app' | 'words' | 'limit' | 'allowance',
+    HTMLInputElement
+  >;
+  #facts?: Facts;
+  #tried?: Tried;
+  #asked = { about: '', at: 0, pending: false };
+  #drawn?: Request & { move: AppCall; shown: () => unknown }; // set only while it may be signed
+  #signing = false;
+
+  constructor(
+    private readonly client: Client,
+    private readonly me: string,
+    private readonly sign: (request: Request) => Promise<void>,
+  ) {
+    on('call', 'input', 'call-failure', () => this.#draw());
+    on('call', 'submit', 'call-failure', () => this.#submit());
+    addEventListener('beforeunload', (event) => this.#signing && event.preventDefault());
+  }
+
+  update(facts: Facts) {
+    this.#facts = facts;
+    element('calling').hidden = !facts.standing.constants.blockFuel;
+    this.#draw();
+  }
+
+  async #submit() {
+    const drawn = this.#drawn;
+    if (!drawn) return;
+    const reviewed = [
+      h('p.note', `The chain is “${this.#facts!.standing.status.name}”.`),
+      h('p', 'To this application, which nobody has vetted. Check all of its id:'),
+      grouped(drawn.move.app),
+      h('p', drawn.move.data ? ['With the numbers ', h('b', this.#fields.words.value.trim()), '.'] : 'With no numbers.'),
+      drawn.shown(),
+    ];
+    if (!(await confirm(`Call that may take ${dollars(drawn.move.limit ?? 0n)}`, reviewed))) return;
+    this.#signing = true;
+    this.#draw();
+    try {
+      await this.sign(drawn);
+      this.#fields.words.value = this.#fields.limit.value = this.#fields.allowance.value = this.#fields.app.value = '';
+    } catch (error) {
+      throw error instanceof SentAlready ? error : new Error(`Nothing was sent. ${sentence(error)}`);
+    } finally {
+      this.#signing = false;
+      this.#draw();
+    }
+  }
+
+  /** Throws for the first field that is wrong. */
+  #read(): PlannedCall {
+    const typed = (name: 'app' | 'words' | 'limit' | 'allowance') => this.#fields[name].value.trim();
+    if (!/^[0-9a-f]{64}$/i.test(typed('app'))) throw new Error('an application’s id is 64 hexadecimal digits');
+    const words = typed('words').split(/\s+/).filter(Boolean);
+    if (words.length > MOST_WORDS || words.some((word) => !/^\d+$/.test(word) || BigInt(word) >> 64n > 0n))
+      throw new Error(`give up to ${MOST_WORDS} whole numbers below 2^64, with spaces between them and no commas`);
+    if (!/^\d{0,9}$/.test(typed('allowance'))) throw new Error('the allowance is a whole number, with no commas');
+    return {
+      app: typed('app').toLowerCase(),
+      data: dataOf(...words.map(BigInt)),
+      limit: parseDollars(typed('limit') || '0'),
+      allowance: typed('allowance') ? BigInt(typed('allowance')) : undefined,
+    };
+  }
+
+  /** Keeps the dry run current, with one out at a time. */
+  async #try(call: PlannedCall, about: string) {
+    if (this.#asked.pending || (about === this.#asked.about && Date.now() - this.#asked.at < TRIAL_MS)) return;
+    this.#asked = { about, at: Date.now(), pending: true };
+    this.#tried = await this.client.apps.dryRun(this.me, call).then(
+      (trial) => ({ about, trial }),
+      (failure) => ({ about, failure }),
+    );
+    this.#asked.pending = false;
+    this.#draw();
+  }
+
+  #draw() {
+    this.#drawn = undefined;
+    let shown, awaited;
+    try {
+      [shown, awaited] = this.#fields.app.value.trim() ? this.#propose() : [undefined, 'Type an application’s id.'];
+    } catch (error) {
+      [shown, awaited] = [h('p.alert.bad', sentence(error)), 'It cannot be signed, as it says above.'];
+    }
+    show(element('call-preview'), shown);
+    show(element('call-awaited'), awaited);
+    element<HTMLButtonElement>('call-sign').disabled = !this.#drawn || this.#signing;
+  }
+
+  /** Gives what to show, and what the button waits for. It throws if the call cannot be signed. */
+  #propose(): [shown: unknown, awaited?: string] {
+    const call = this.#read();
+    if (!this.#facts || this.#facts.silent) return [undefined, 'Waiting for the ledger…'];
+    const about = [call.app, call.data, call.limit, call.allowance].join();
+    void this.#try(call, about);
+    if (this.#tried?.about !== about) return [undefined, 'Asking a watcher to try it…'];
+    const { trial, failure } = this.#tried;
+    if (failure instanceof ConnectError && [Code.NotFound, Code.InvalidArgument].includes(failure.code)) throw failure;
+
+    const { standing, entries, maxTip } = this.#facts;
+    const { status, constants, rates, account } = standing;
+    const move = afterTrial(call, trial, constants, status.cellsSold);
+    const [fee, tip] = [mostCost(constants, move), chooseTip({ constants, rates, sender: account }, move, maxTip)];
+    const shown = () => [
+      trial
+        ? trialStory(trial, account?.index)
+        : h('p.alert.warn', `No watcher could try it, so it may fail at your cost. ${sentence(failure)}`),
+      facts([
+        ['The most that it may take, from Kestrel', dollars(move.limit ?? 0n)],
+        ['Allowance of fuel', number(move.allowance)],
+        Boolean(move.cells) && ['Cells of storage that you buy for it', number(move.cells!)],
+        tip > 0n && ['Tip, from your ledger balance', `${dollars(tip)} to ${dollars(maxTip)}`],
+        ['Fee, from your ledger balance', `${move.cells ? 'at most ' : ''}${dollars(fee)}`],
+      ]),
+      h('p.note', 'It may act otherwise when the call is made, so only the limit protects you. The fee is paid even if it fails.'),
+    ];
+    if (!account) return [shown(), 'You have no account yet. It opens when somebody pays your address.'];
+    if (fee + tip > account.balance) return [shown(), `The fee is more than your ledger balance, which is ${dollars(account.balance)}.`];
+    if (entries.some((e) => e.state === 'sending' && sameMove(e.order.move, move)))
+      return [shown(), 'You have signed the same call already, and it could still be made.'];
+    this.#drawn = { move, terms: { maxTip: tip > 0n ? maxTip : 0n, moveFee: constants.moveFee }, seen: entries, shown };
+    return [shown()];
+  }
+}
+
+/** Whatever the application says is shown as a quotation, so that it cannot pass for the page's own words. */
+function trialStory({ accepted, rejection, result, report, payments }: TryResponse, me?: number) {
+  if (!accepted) {
+    const says = result.length > 0 && ` The application says: “${new TextDecoder().decode(result)}”`;
+    return h(
+      'p.alert.warn',
+      `A watcher says that it would be rejected: ${rejection}.`,
+      report?.fault && ` ${sentence(report.fault)}`,
+      says,
+    );
+  }
+  const { sent = 0n, received = 0n } = payments.find(({ account }) => account === me) ?? {};
+  return h(
+    'p.alert.good',
+    'A watcher says that it would be accepted',
+    result.length > 0 && `, with the result ${wordsOf(result).join(' ')}`,
+    `. You would ${received > 0n ? `get ${dollars(received)}` : `pay ${dollars(sent)}`} in Kestrel.`,
+  );
+}
