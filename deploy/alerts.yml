@@ -326,8 +326,8 @@ groups:
         annotations:
           summary: The escrow cannot cover a confirmed epoch. The guest has made money, or a false claim was confirmed.
           description: >-
-            Payouts have stopped. Tell users not to deposit. The waiting pages are paid once kestrel pay escrow AMOUNT covers them, or kestrel
-            deposit AMOUNT --despite-alarm if the guest has contract 0. Only an amendment mends the guest.
+            Payouts have stopped. Tell users not to deposit. kestrel debts says who is owed what. Repair the guest by an amendment if it is at
+            fault, and only then cover the debts with kestrel pay escrow AMOUNT. See docs/runbook/shortfall.md.
 
       - alert: ReplicaNotServing
         expr: kestrel_ledger_serving == 0

@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -203,8 +202,8 @@ func TestANewWatcherOfAPrunedChainStopsOnlyDepositsUnderARawGuest(t *testing.T) 
 	}
 }
 
-func TestNothingIsDepositedWhileMoneyThatAReplacedGuestMadeIsUncovered(t *testing.T) {
-	bug, elf := known.Bug(t, 3155), guesttest.Faulty(t, abi.RefundContract)
+func TestNothingIsDepositedWhileMoneyThatAReplacedGuestMadeIsUncovered(t *testing.T) { // bug 3155
+	elf := guesttest.Faulty(t, abi.RefundContract)
 	term := startChainWith(t, func(p *setup.Plan) { p.Guest, p.Constants.UnbondBlocks = elf, 10 })
 	c := faultyChain{terminal: term, ledger: term.ledger()}
 	c.send(term.secret(setup.TreasuryKey), guesttest.Mint.Call(500_00, 0))
@@ -212,6 +211,15 @@ func TestNothingIsDepositedWhileMoneyThatAReplacedGuestMadeIsUncovered(t *testin
 		while [[ $(kestrel status) == *Amending* ]]; do kestrel deposit 0.01 --anew --despite-alarm; done`) // An empty epoch would never close.
 	c.exits(1, "kestrel deposit 1", "nothing was deposited", "owes more than the escrow holds")
 	if stdout, stderr, _ := c.try("kestrel deposit 2 --watchers= --providers="); strings.Contains(stdout+stderr, "Saved in block") {
-		bug.Errorf("the deposit is saved")
+		t.Errorf("the deposit is saved")
 	}
+	c.run(repairBy + `await says 'exceed the escrow by $500.00' kestrel status --watchers=; kestrel withdraw 3 --wait; kestrel pay escrow 499.99
+		await says 'exceed the escrow by $0.01' kestrel status --watchers=`)
+	for _, replica := range c.chain.Replicas { // Each must add up the balances again, beside the deposits and the payout since.
+		replica.Kill()
+	}
+	must(t, c.chain.Start(c.ctx, c.chain.Replicas))
+	c.run(repairBy + `await says 'exceed the escrow by $0.01' kestrel status --watchers=`)
+	c.exits(1, "kestrel deposit 2 --watchers= --providers=", "nothing was deposited")
+	c.run(repairBy + "kestrel pay escrow 0.01; await kestrel deposit 2 --watchers= --providers=")
 }

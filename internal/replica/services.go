@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/replica/query"
 	"github.com/kestrel-bridge/kestrel/internal/replica/references"
+	"github.com/kestrel-bridge/kestrel/internal/replica/solvency"
 )
 
 func (r *Replica) openReadSide() {
@@ -17,6 +18,7 @@ func (r *Replica) openReadSide() {
 		Chain: r.chain, Name: r.name, Trial: r.trial, Constants: r.constants, BlockTime: r.blockTime,
 		Applied: r.applied, Reads: r.reads, References: r.references, Endorsers: r.seats.Endorsers, Stall: r.stalled, DisksFull: r.room.RefusingWithdrawals,
 		Witnessing: r.witnesses.Status,
+		Solvency:   &solvency.Auditor{Applied: r.applied, ReadPart: r.supply.ReadPart, Log: r.log},
 	}
 	r.receipts = attest.New(attest.Config{
 		Chain: r.chain, Trial: r.trial, Manifest: r.manifest, Replicas: r.replicas, Member: r.member,

@@ -32,14 +32,14 @@ func (f *flooded) next(honest chain.Move) chain.Reason {
 		return f.users.Add(f.Ledger, chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: f.Height() + 50, Salt: f.salt, Move: m}, thiefs)
 	}
 	for range 40 {
-		add(f.flood(f.held), true)
+		_ = add(f.flood(f.held), true)
 	}
 	answer := add(honest, false)
 	refused := refusalsBefore(f.Ledger, refusals{})
 	f.users.Record(f.TargetEpoch())
 	f.users.EndWith(func(d *ledger.Draft) {
 		if action, due := holdFor(f.Ledger, false, refused); due {
-			d.Lead(chain.Hold{Height: f.Height() + 1, Action: action})
+			_ = d.Lead(chain.Hold{Height: f.Height() + 1, Action: action})
 		}
 	})
 	b, answers := f.users.Build(f.Ledger, 0, f.validate)
@@ -57,7 +57,7 @@ func (f *flooded) next(honest chain.Move) chain.Reason {
 // validate claims that each epoch after the theft has answered nothing, and proves every page that is due.
 func (f *flooded) validate(d *ledger.Draft) {
 	play := func(m chain.Move) {
-		d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: f.Height() + 1, Move: m})
+		_ = d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: f.Height() + 1, Move: m})
 	}
 	blank := chain.PayPage{Epoch: f.PaidEpoch() + 1, Page: new(chain.Page)}
 	for i := range blank.Path {
@@ -81,7 +81,7 @@ func (f *flooded) until(what string, done func() bool) {
 		if done() {
 			return
 		}
-		f.next(pay)
+		_ = f.next(pay)
 	}
 	f.t.Fatalf("%s has not come by block %d; epoch %d is paid, the escrow lacks %d, and amendments stand at %+v", what, f.Height(), f.PaidEpoch(), f.Lacking(), f.Amended())
 }
@@ -115,7 +115,7 @@ func repairUnderFlood(t *testing.T, c chain.Constants, flood func(held) chain.Mo
 	f.theft = f.confirmPayout(owed)
 	before := f.AccountAt(2).Balance
 	for range 2 * c.EpochBlocks {
-		f.next(chain.Stake{Amount: 1})
+		_ = f.next(chain.Stake{Amount: 1})
 	}
 	f.announce(swap(t), func(t *chain.Terms) { t.Constants.Rules = chain.KnownRules })
 	topUp := chain.Pay{To: chain.Escrow, Amount: lacking}
@@ -124,7 +124,7 @@ func repairUnderFlood(t *testing.T, c chain.Constants, flood func(held) chain.Mo
 	}
 	f.until("the repair", func() bool {
 		if !f.hasMessages() {
-			f.next(transfer)
+			_ = f.next(transfer)
 		}
 		return f.PendingTerms() == nil
 	})

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // Debts implements api.LedgerHandler.
@@ -58,4 +60,13 @@ func unpaidEpochs(l *ledger.Ledger) (numbers []uint64) {
 		}
 	}
 	return slices.Compact(numbers)
+}
+
+// describeSolvency takes back the trust in a guest that has inherited more balances than the escrow covers, or may have.
+func (q *Service) describeSolvency(l *ledger.Ledger, status *api.StatusResponse) {
+	lacking, known := q.Solvency.Lacking(l)
+	status.TrustedGuest = status.TrustedGuest && known && lacking == 0
+	if lacking > 0 && status.Alarm == "" {
+		status.Alarm = fmt.Sprintf("the balances in Kestrel exceed the escrow by %s, so an earlier program made money, or a false claim was confirmed", phrase.Dollars(lacking))
+	}
 }

@@ -175,6 +175,9 @@ func (q *Service) describeEvent(now forecast.View, stamp api.Stamp, account ledg
 		described.Judge(account.Key, &api.VerdictResponse{
 			Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Lost: w.Rejection == forecast.WrittenOff, Confirmed: true, Why: w.Why,
 		})
+		if described.Verdict.Lost && m.Sender == account.Key {
+			described.Sent = m.Amount // Kestrel took it, and does not give it back.
+		}
 	}
 	if refund := described.Move.GetRefund(); e.Kind == archive.Moved && refund != nil {
 		described.Verdict = refund.Verdict()

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/lineage"
 	"github.com/kestrel-bridge/kestrel/internal/replica/references"
 	"github.com/kestrel-bridge/kestrel/internal/replica/replaced"
+	"github.com/kestrel-bridge/kestrel/internal/replica/solvency"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
@@ -40,6 +41,7 @@ type Service struct {
 	Reads      *barrier.Reader
 	References *references.Index
 	Replaced   *replaced.Index
+	Solvency   *solvency.Auditor
 	// Endorsers lists the seats that have signed the oldest pending epoch. Stall says why no tick can be made, or is nil.
 	Endorsers func() (epoch uint64, owners []chain.Key)
 	Stall     func() error
@@ -99,6 +101,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.Applications, answer.CellsSold = l.Applications(), l.CellsSold()
 		now := q.forecast(l)
 		answer.Alarm, answer.Forecast = now.Alarm(), now.OfNewWithdrawal().Describe()
+		q.describeSolvency(l, answer)
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
 		answer.Debts, answer.UnpaidEpochs = l.DebtSum(), unpaidEpochs(l)

@@ -36,7 +36,7 @@ func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 			s.OverQuota = append(s.OverQuota, seatwire.OwnerPrefix(seat.Key))
 		}
 	}
-	s.Owed, s.Shortfall, s.Winners = seatwire.PageBitsOf(l.OwedPages()), l.Shortfall(), winners(l)
+	s.Owed, s.Shortfall, s.Winners = seatwire.PageBitsOf(l.OwedPages()), l.Lacking(), winners(l)
 }
 
 // SumDeposits adds to a settlement the deposits of each unconfirmed epoch. Where a continuous chain's

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -199,5 +200,30 @@ func (k *debtBooks) follow(w *world, out *chain.Outcome) {
 		k.t.Fatalf("somebody was paid, and an escrow of %d is left for debts of %d", out.Escrow, sum)
 	case w.InDebt() && w.Lacking() == 0 && len(out.Debts.WrittenOff) == 0 && len(out.Debts.Paid) == 0:
 		k.t.Fatalf("the escrow covers its debts, and pays none")
+	}
+}
+
+func TestManyDebtsEndOverSeveralBlocksAndNoNamedOneIsPaidMeanwhile(t *testing.T) {
+	const each = chain.BlockDebts + 5
+	o := newOwing(t, guesttest.Faulty(t, abi.RefundContract))
+	o.epoch(o.theft(liar, 1<<63)...)
+	for _, payee := range []chain.Key{liar, pauper} {
+		var entries []chain.Entry
+		for range each {
+			entries = append(entries, o.entry(alice, chain.Withdraw{To: payee, Amount: 1}))
+		}
+		o.epoch(entries...)
+	}
+	o.announce(func(t *chain.Terms) { t.WriteOff = []chain.Key{liar} })
+	o.until(func(out *chain.Outcome) bool { return out.Amended.NoticeLeft == 0 })
+	var ends [][2]int
+	o.onBlock = func(b *chain.Block) {
+		if debts := b.Outcome.Debts; len(debts.WrittenOff)+len(debts.Paid) > 0 {
+			ends = append(ends, [2]int{len(debts.WrittenOff), len(debts.Paid)})
+		}
+	}
+	o.epoch(o.entry(alice, chain.Transfer{To: bob, Amount: 1}))
+	if want := [][2]int{{chain.BlockDebts, 0}, {6, 0}, {0, chain.BlockDebts}, {0, 5}}; !slices.Equal(ends, want) || o.balance(pauper) != each || o.balance(liar) > 0 {
+		t.Errorf("blocks wrote off and paid %v", ends)
 	}
 }

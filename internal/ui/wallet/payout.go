@@ -289,8 +289,12 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 		r.Result, r.ID, r.Height = rowSaved, m.Id, m.Saved.GetHeight()
 		if d := m.Withdrawal; d.GetSale() != nil || d.GetStage() == api.Stage_STAGE_PAID {
 			r.Result = rowPaid
+		} else if d.GetRejection() == "written_off" {
+			r.Result, r.Why = rowRejected, "the escrow could not pay it, and the council has written that debt off; the money does not come back"
 		} else if d.GetStage() == api.Stage_STAGE_REJECTED {
 			r.Result, r.Why = rowRejected, fmt.Sprintf("Kestrel rejected it (%s); to try again, give the row a new reference", d.Rejection)
+		} else if d.GetOwed() != nil {
+			r.Why = "the escrow has run short, and owes it as a debt; keep its reference, since it is paid once that is covered"
 		}
 	case found.Reason == chain.ReferenceTaken:
 		r.Result, r.Why = rowRefused, "it has been changed: its reference is that of another move"

@@ -5,8 +5,8 @@ import { capital, card, clock, count, dollars, facts, findLink, h, lead, number,
 import { delayOf } from './home.js';
 import { seatRows } from './seats.js';
 
-const TONES = { bought: 'good', saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', paid: 'good', rejected: 'bad' };
-const stageOf = w => w.sale ? 'bought' : w.stage.replace('STAGE_', '').toLowerCase();
+const TONES = { bought: 'good', saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', owed: 'bad', paid: 'good', rejected: 'bad' };
+const stageOf = w => w.sale ? 'bought' : w.owed ? 'owed' : w.stage.replace('STAGE_', '').toLowerCase();
 
 export async function findPage({ ask, overview, argument }) {
   const query = new URLSearchParams('q=' + argument).get('q');
@@ -75,7 +75,7 @@ function withdrawal({ withdrawal: w, tag: memo }, verdict, status) {
   const headline = w.sale ? `${dollars(w.sale.arrived)} arrived, from a buyer.` : stage === 'paid' ? `${amount} was paid.`
     : stage === 'rejected' ? `${amount} was not paid${w.payout?.to === w.to ? ' in full' : ''}.`
       : doomed ? `${amount} will not be paid.`
-        : w.delayed ? `${amount} is ${delayOf(w)}.`
+        : w.delayed ? `${amount} is ${w.owed ? 'owed, and not paid' : delayOf(w)}.`
           : status && w.expected.height > Number(status.height) ? `${amount} should arrive in ${span(w.expected.height - status.height, status)}.`
             : `${amount} is on its way.`;
   return [
@@ -109,7 +109,7 @@ function timeline(w, stage, doomed) {
     ...w.sale ? [[w.saved, 'Bought, and the recipient paid']] : [],
     [w.closed, `Epoch ${w.epoch} closed`, `Epoch ${w.epoch} closes`],
     [w.confirmed, 'Its result was confirmed', 'Its result is confirmed', w.closed && game],
-    [w.settled, w.rejection === 'mispaid' ? 'Not paid' : w.rejection ? 'Rejected' : w.sale ? 'The buyer was paid' : 'Paid', doomed ? 'Rejected' : w.sale ? 'The buyer is paid' : 'Paid', w.latest && !doomed && [
+    [w.settled, ['mispaid', 'written_off'].includes(w.rejection) ? 'Not paid' : w.rejection ? 'Rejected' : w.sale ? 'The buyer was paid' : 'Paid', doomed ? 'Rejected' : w.sale ? 'The buyer is paid' : 'Paid', w.latest && !doomed && [
       w.expected && h('div', `Expected at ${when(w.expected)}`), !w.delayed && h('div', `At the latest ${when(w.latest)}`)]],
   ];
   const next = stops.findIndex(([moment]) => !moment);
