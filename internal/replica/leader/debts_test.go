@@ -94,13 +94,17 @@ func TestNoFloodStallsARepairOrKeepsOutTheCover(t *testing.T) { // bugs 2214, 24
 		"deposits":    func(held) chain.Move { return chain.Deposit{To: replicatest.Account(2), Amount: 1} },
 		"calls":       func(h held) chain.Move { return chain.Call{Allowance: uint32(h.Constants().EpochSteps() / 40)} },
 	}
-	kinds := map[string]chain.Constants{"hourly": hourly(), "bounded": params.ForAnyGuest(hourly(), params.UsualHardware())}
+	continuous := hourly()
+	continuous.Window, continuous.EpochBlocks = 60, 60
+	continuous = chain.Continuous.Fill(continuous)
+	continuous.VoteTicks = 0
+	kinds := map[string]chain.Constants{"hourly": hourly(), "bounded": params.ForAnyGuest(hourly(), params.UsualHardware()), "continuous": continuous}
 	for kind, c := range kinds {
 		for name, flood := range floods {
 			for _, rules := range []uint64{chain.ClearingRules, chain.KnownRules} {
 				t.Run(fmt.Sprintf("%s, %s, rules %d", kind, name, rules), func(t *testing.T) {
 					c.Rules = rules
-					repairUnderFlood(t, c, flood)
+					repairUnderFlood(t, c.WithVotes(), flood)
 				})
 			}
 		}
@@ -117,7 +121,11 @@ func repairUnderFlood(t *testing.T, c chain.Constants, flood func(held) chain.Mo
 	for range 2 * c.EpochBlocks {
 		_ = f.next(chain.Stake{Amount: 1})
 	}
-	f.announce(swap(t), func(t *chain.Terms) { t.Constants.Rules = chain.KnownRules })
+	f.announce(swap(t), func(t *chain.Terms) {
+		if t.Constants.Rules = chain.KnownRules; !c.Voting() {
+			t.Constants = t.Constants.WithVotes()
+		}
+	})
 	topUp := chain.Pay{To: chain.Escrow, Amount: lacking}
 	if got := f.next(topUp); got != chain.RepairDue {
 		t.Fatalf("a top-up during the notice is answered %v", got)
