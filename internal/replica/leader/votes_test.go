@@ -24,7 +24,7 @@ func TestARekeysBlockSettlesByTheNewKeysVoteAndNeverByTheOldOnes(t *testing.T) {
 		l, lead, owner := r.Applied.Ledger, New(r, 1), replicatest.Account(old)
 		for l.OpenEpoch() == 1 {
 			d := l.Draft(0)
-			d.Try(chain.Entry{Sender: owner, Expiry: 9, Salt: l.Height(), Move: chain.Withdraw{To: owner, Amount: 1}})
+			_ = d.Try(chain.Entry{Sender: owner, Expiry: 9, Salt: l.Height(), Move: chain.Withdraw{To: owner, Amount: 1}}) // No epoch closes if all are refused.
 			must(t, l.Apply(d.BuildAndUndo()))
 		}
 		vote := chain.Vote{First: 1, Start: l.ConfirmedState(), Epochs: []chain.VotedEpoch{{Inputs: l.InputsOf(1), End: chain.StateRoot{1}}}}
