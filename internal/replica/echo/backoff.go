@@ -28,7 +28,7 @@ func (t *tally) backOff(now time.Time) {
 	if !t.backedOff(now) {
 		t.doublesIn = quickestDoubling
 	}
-	if t.congested(now) {
+	if t.congested(now) && !t.justCut(now) {
 		if t.backedOff(now) && t.halvings < doublings-1 { // Their rise may be the cause.
 			t.doublesIn = min(2*t.doublesIn, slowestDoubling)
 		}

@@ -16,12 +16,24 @@ type burst struct {
 // to show, it is within the 340 ms that a round has to spare. So no round ends in a cut that began during a seat's turn.
 const silentAfter = 150 * time.Millisecond
 
+const (
+	// leastBurst is more probes than a peer loses in a row to a queue that they fill themselves.
+	leastBurst = 15
+	// longestCut is how long a peer may be silent before its probes back off.
+	longestCut = 1200 * time.Millisecond
+)
+
 // bursts lists those that have ended and are not forgiven. Probes that back off are too few to tell a burst from other losses.
-func (t *tally) bursts(now time.Time) (found []burst) {
+func (t *tally) bursts(now time.Time) []burst {
 	if t.backedOff(now) {
 		return nil
 	}
-	allowed, start := t.allowed(), 0
+	return t.runs()
+}
+
+// runs lists what would be bursts if the probes had not backed off.
+func (t *tally) runs() (found []burst) {
+	allowed, start := max(t.allowed(), leastBurst), 0
 	for i, p := range t.probes {
 		if p.echoes == 0 && !p.forgiven {
 			continue
@@ -40,6 +52,20 @@ func (t *tally) forgive(b burst) {
 	}
 }
 
+// justCut reports whether the newest losses look like a short cut, which is no congestion. If they counted as that, cuts that
+// come every few seconds would keep the probes backed off for good. Only a replica that recalls its seats tells them apart.
+func (t *tally) justCut(now time.Time) bool {
+	if !t.recalls {
+		return false
+	}
+	if newest := t.newestEchoed(); t.silent(now) {
+		return newest >= 0 && now.Sub(t.probes[newest+1].sent) < longestCut
+	}
+	recent := func(at time.Time) bool { return now.Sub(at) < prompt+congestionWindow }
+	return slices.ContainsFunc(t.runs(), func(b burst) bool { return recent(b.to) }) ||
+		slices.ContainsFunc(t.probes, func(p probe) bool { return p.forgiven && recent(p.sent) })
+}
+
 // tripIfForgiven is what trip would be without the bursts.
 func (t *tally) tripIfForgiven(now time.Time) time.Duration {
 	other := *t
@@ -55,12 +81,17 @@ func (t *tally) sound(now time.Time) bool { return len(t.bursts(now)) == 0 && t.
 
 // silent reports whether the echoes have stopped coming. It goes by the newest, so a long path is not silent for its length.
 func (t *tally) silent(now time.Time) bool {
-	for i, p := range slices.Backward(t.probes) {
-		if p.echoes > 0 {
-			return i+1 < len(t.probes) && now.Sub(t.probes[i+1].sent)-p.trip >= silentAfter
-		}
+	i := t.newestEchoed()
+	return i < 0 || i+1 < len(t.probes) && now.Sub(t.probes[i+1].sent)-t.probes[i].trip >= silentAfter
+}
+
+// newestEchoed returns the index of the newest probe that has an echo, or -1.
+func (t *tally) newestEchoed() int {
+	i := len(t.probes) - 1
+	for i >= 0 && t.probes[i].echoes == 0 {
+		i--
 	}
-	return true
+	return i
 }
 
 // vouches reports whether the peer was probed in full between two times, and hardly any of those probes was lost or late.

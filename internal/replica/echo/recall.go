@@ -62,6 +62,11 @@ func (r *Recall) Hindered(now time.Time) {
 // Look forgives the bursts that may be forgiven, and begins a recall if that would let rounds count again.
 // A wait is never cut short by another recall, or frequent bursts would let no seat connect at all.
 func (r *Recall) Look(p *Prober, now time.Time) (a Advice) {
+	for _, peer := range p.targets {
+		peer.mu.Lock()
+		peer.tally.recalls = true
+		peer.mu.Unlock()
+	}
 	r.keepClean(p, now)
 	if !r.Waits(now) && p.needsRecall(now) {
 		r.hungUp, a.HangUp = now, true
@@ -89,10 +94,13 @@ func (p *Prober) needsRecall(now time.Time) bool {
 		p.verdictBy(func(t *tally) time.Duration { return t.tripIfForgiven(now) }).Pace > 0
 }
 
-// forgive takes out each burst that came before the last hang-up, or in which the link is shown to have been sound.
+// forgive takes out each burst unless some of it came after the last hang-up, at a time for which too few peers vouch.
 func (p *Prober) forgive(now, hungUp time.Time) {
 	for _, peer := range p.targets {
 		for _, b := range peer.bursts(now) {
+			if b.from.Before(hungUp) {
+				b.from = hungUp
+			}
 			if b.to.Before(hungUp) || now.Sub(b.to) > prompt && p.vouched(b.from, b.to, now) {
 				peer.mu.Lock()
 				peer.tally.forgive(b)

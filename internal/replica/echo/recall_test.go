@@ -1,8 +1,12 @@
 package echo
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 const recallTakes, roundTime, sweep = 1650 * ms, 1250 * ms, 20 * ms
@@ -15,29 +19,52 @@ type recalled struct {
 	hangUps []time.Duration
 	rounds  []span        // These counted. Each began as soon as the last had ended, or been voided.
 	void    time.Duration // No round could count for so long.
+	sweeps  []swept
+}
+
+// swept is how far a round's clock ran in a sweep, or that the round was voided.
+type swept struct {
+	at, gain time.Duration
+	void     bool
+}
+
+// roundEnds is when a round that is called at some time ends and counts.
+func (r recalled) roundEnds(called time.Duration) time.Duration {
+	var clock time.Duration
+	for _, s := range r.sweeps {
+		if clock += s.gain; s.at < called || s.void {
+			clock = 0
+		}
+		if clock >= roundTime {
+			return s.at
+		}
+	}
+	return never
 }
 
 // recallFor plays a replica as its port would, and its rounds as its hearing would.
 func recallFor(lasts time.Duration, trip fate) (got recalled) {
 	r := Recall{Takes: recallTakes}
-	var swept, began, clock time.Duration
+	var last, began, clock time.Duration
 	probeFor(lasts, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
-		gap := at - swept
+		gap := at - last
 		if gap < sweep {
 			return
 		}
-		swept, p.WithoutUplink = at, true
+		last, p.WithoutUplink = at, true
 		advice := r.Look(p, now)
 		if advice.HangUp {
 			got.hangUps = append(got.hangUps, at)
 		}
-		switch pace := p.verdictAt(now).Pace; {
-		case pace == 0 || r.Waits(now):
+		pace := p.verdictAt(now).Pace
+		s := swept{at: at, void: pace == 0 || r.Waits(now)}
+		if s.void {
 			began, clock, got.void = at, 0, got.void+gap
-		case !advice.Stand:
-			clock += time.Duration(pace * float64(gap))
+		} else if !advice.Stand {
+			s.gain = time.Duration(pace * float64(gap))
 		}
-		if clock >= roundTime {
+		got.sweeps = append(got.sweeps, s)
+		if clock += s.gain; clock >= roundTime {
 			got.rounds, began, clock = append(got.rounds, span{began, at}), at, 0
 		}
 	})
@@ -95,36 +122,77 @@ func TestCutsAtItsPeersCostAReplicaNothing(t *testing.T) { // bug 2601
 	}
 }
 
-// A round that is called at any time must end within a block at three of five replicas.
-func TestReplicasThatAreCutOffInTurnLeaveAMajorityOfRounds(t *testing.T) { // bug 2601
-	const spacing, lasts = 1600 * ms, 30 * time.Second
-	var hangUps [5][]time.Duration
-	for own := range hangUps {
-		got := recallFor(lasts, lostIf(func(peer int, at time.Duration) bool {
-			cut := int(at/spacing) % 5
-			return at > 2*time.Second && at%spacing < 500*ms && (cut == own || cut == (own+1+peer)%5)
-		}))
-		hangUps[own] = got.hangUps
-		if n := time.Duration(len(got.hangUps)); n < 3 || n > 4 || got.void > n*(recallTakes+2*sweep) {
-			t.Errorf("replica %d hangs up at %v, and its rounds are void for %v", own, got.hangUps, got.void)
+// ticksAmong plays five replicas that are cut off at some times, and a leader who calls their rounds as package hearing has it do.
+// It returns the share of the blocks from some time on that are ticks.
+func ticksAmong(cutOff func(replica int, at time.Duration) bool, from, until time.Duration) float64 {
+	const block = 2 * time.Second
+	var replicas [5]recalled
+	for own := range replicas {
+		replicas[own] = recallFor(until, lostIf(func(peer int, at time.Duration) bool { return cutOff(own, at) || cutOff((own+1+peer)%5, at) }))
+	}
+	closes := func(called time.Duration) time.Duration {
+		var ends []time.Duration
+		for _, r := range replicas {
+			ends = append(ends, r.roundEnds(called))
+		}
+		slices.Sort(ends)
+		return ends[2]
+	}
+	// Blocks go by their times here. The open call is on the block open, and closes at closing.
+	open, closing, heard, ticked := from, closes(from), from-block, from
+	ticks := 0
+	for at := from + block; at <= until; at += block {
+		for closing < at && heard < open {
+			if heard = open; open < at-block {
+				open, closing = at-block, closes(closing)
+			}
+		}
+		if heard+block >= ticked {
+			ticks, ticked = ticks+1, at
+		}
+		if heard == open {
+			open, closing = at, closes(at)
 		}
 	}
-	for called := 10 * time.Second; called < lasts-2*time.Second; called += 100 * ms {
-		inTime := 0
-		for _, all := range hangUps {
-			ends := called + roundTime
-			for _, at := range all {
-				if within(called, span{at - 600*ms - roundTime, at + recallTakes}) {
-					ends = at + recallTakes + roundTime
-				}
-			}
-			if ends <= called+2*time.Second {
-				inTime++
-			}
+	return float64(ticks) / float64((until-from)/block)
+}
+
+func TestReplicasThatAreCutOffInTurnLeaveAMajorityOfRounds(t *testing.T) { // bug 2601
+	inTurn := func(replica int, at time.Duration) bool {
+		return int(at/(1600*ms))%5 == replica && at%(1600*ms) < 500*ms
+	}
+	if share := ticksAmong(inTurn, 2*time.Second, 34*time.Second); share < 1 {
+		t.Errorf("%.2f of the blocks are ticks", share)
+	}
+}
+
+// The probes back off in the long cut. The short ones must not keep them so.
+func TestTheTicksComeBackAfterALongCutThoughShortOnesGoOn(t *testing.T) {
+	cutOff := func(replica int, at time.Duration) bool {
+		return at < 4*time.Second || int(at/(1600*ms))%5 == replica && at%(1600*ms) < 500*ms
+	}
+	if share := ticksAmong(cutOff, 20*time.Second, 40*time.Second); share < 1 {
+		t.Errorf("%.2f of the blocks are ticks", share)
+	}
+}
+
+// Each replica is cut off for 0.5 s at a random moment of every 8 s, so the cuts overlap in every way.
+func TestCutsAtRandomTimesCostFewTicks(t *testing.T) {
+	needs.Time(t)
+	const period, lasts = 8 * time.Second, 600 * time.Second
+	random := rand.New(rand.NewPCG(2601, 1))
+	var starts [5][lasts / period]time.Duration
+	for replica := range starts {
+		for i := range starts[replica] {
+			starts[replica][i] = time.Duration(random.Int64N(int64(period - 500*ms)))
 		}
-		if inTime < 3 {
-			t.Errorf("the round that is called at %v ends in time at %d replicas", called, inTime)
-		}
+	}
+	share := ticksAmong(func(replica int, at time.Duration) bool {
+		start := starts[replica][at/period]
+		return within(at%period, span{start, start + 500*ms})
+	}, 2*time.Second, lasts)
+	if t.Logf("%.3f of the blocks are ticks", share); share < 0.95 {
+		t.Fail()
 	}
 }
 
