@@ -66,6 +66,11 @@ func TestMovesAreSavedOnceAndSoonWhenTheLeaderIsLost(t *testing.T) {
 			c.silence(m)
 			time.AfterFunc(3*time.Second, c.heal) // The first copies arrive after all.
 		}},
+		// The followers have its last block, which it never learns to be committed. So nobody has answered that block's moves.
+		{"stopped in a commit", 2400 * time.Millisecond, func(c *cluster, m *member) {
+			c.network.SetRule(func(_, to string) bool { return to != m.name })
+			time.AfterFunc(100*time.Millisecond, m.stop)
+		}},
 	} {
 		for _, after := range []time.Duration{900 * time.Millisecond, 1950 * time.Millisecond} {
 			simulateCase(t, fmt.Sprint(fault.name, " after ", after), func(t *testing.T) {

@@ -48,8 +48,8 @@ type Metrics struct {
 //
 // One goroutine owns all of its fields. It takes in the public's moves until a
 // block is due, then builds that, and waits for it to commit.
-// So a move is always judged against the newest block. No answer leaves until the
-// next block has committed, which proves that this replica still led.
+// So a move is always judged against the newest block. No answer leaves until the next block has
+// committed, which proves that this replica still led, unless it only names the block that holds the move.
 type Leader struct {
 	Config
 	term uint64
@@ -133,6 +133,9 @@ func (l *Leader) admit(p *Pending) {
 	s := l.Applied
 	s.RLock()
 	defer s.RUnlock()
+	if p.answerIfSaved(s.Ledger) {
+		return
+	}
 	for i, e := range p.Entries {
 		if reason := l.pool.Add(s.Ledger, e, ticket{p, i}); reason != chain.OK {
 			l.refused = append(l.refused, pool.Answer[ticket]{Ticket: ticket{p, i}, Receipt: chain.Receipt{Reason: reason}})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // Decision answers each move of an envelope. It is true as of a committed block.
@@ -44,4 +45,18 @@ type Pending struct {
 // NewPending wraps a submission. Once each of its moves is answered, done is called.
 func NewPending(s Submission, done func(Decision)) *Pending {
 	return &Pending{s, done, make([]chain.Receipt, len(s.Entries)), len(s.Entries)}
+}
+
+// answerIfSaved answers a submission whose moves are all in committed blocks, and reports whether they are. That holds whoever leads, so it
+// waits for no block. If a leader is lost during a commit, its successor gets all the moves of that block again.
+func (p *Pending) answerIfSaved(l *ledger.Ledger) bool {
+	for i, e := range p.Entries {
+		height := l.AppliedAt(e.ID(l.ID()))
+		if height == 0 {
+			return false
+		}
+		p.receipts[i] = chain.Receipt{Reason: chain.Duplicate, Height: height}
+	}
+	p.Done(Decision{l.Height(), p.receipts})
+	return true
 }
