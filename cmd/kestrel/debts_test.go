@@ -7,8 +7,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -77,4 +79,29 @@ func (c faultyChain) paidOutTo(key chain.Key) (payouts []*api.Event) {
 		}
 	}
 	return payouts
+}
+
+func TestThePagesAndAPayoutCallADebtOwedUntilItIsPaid(t *testing.T) {
+	program, elf := needs.Program(t, "chromium"), guesttest.Faulty(t, abi.RefundContract)
+	term := startChainWith(t, func(p *setup.Plan) { p.Guest, p.Constants.Rules = elf, chain.KnownRules })
+	term.run("kestrel pay $(kestrel key new thief.key) 1")
+	c, thief := faultyChain{terminal: term, ledger: term.ledger()}, term.secret("thief.key")
+	status, err := c.ledger.Status(c.ctx)
+	must(t, err)
+	c.send(thief, guesttest.Mint.Call(status.Escrow+1, 0))
+	c.send(thief, chain.Withdraw{To: chain.KeyOf(thief), Amount: status.Escrow + 1})
+	c.run(repairBy + `await says '1 debt' kestrel debts; printf 'reference,to,amount\nrent,%s,25.00\n' $(kestrel key show $KESTREL_KEY) >rent.csv
+		kestrel payout rent.csv --out rent.out --force; await says '2 debts' kestrel debts`)
+	c.exits(1, "kestrel payout rent.csv --out rent.out", "owes it as a debt")
+	c.run("cat rent.out", ",saved,")
+
+	b, pages := openBrowser(term, program), client.URL(term.chain.Watchers[0].API)
+	b.visit(pages + "/")
+	b.find(term.run("tail -1 rent.out | cut -d, -f6"))
+	b.see(`\$25\.00 is owed, and not paid`, "do not send it again")
+	b.visit(pages + "/wallet")
+	b.chooseTreasuryKey(term)
+	b.see(`Withdrawal of \$25\.00\s+owed`)
+	c.run("kestrel pay escrow 25.01; kestrel payout rent.csv --out rent.out --wait; cat rent.out", ",paid,")
+	b.see(`Withdrawal of \$25\.00\s+paid`)
 }
