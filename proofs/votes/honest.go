@@ -129,6 +129,15 @@ func (h *honest) send(s *state) {
 	}
 }
 
+// sendStale starts a vote that the seat signed while it was cut off, and that someone has held back. It takes the seat's slot, and covers only one more epoch.
+func (h *honest) sendStale(s *state) {
+	if s.sent.left == 0 && s.voted < s.pending {
+		if h.send(s); s.sent.left > 0 {
+			s.sent.votes = s.voted + 1
+		}
+	}
+}
+
 func (h *honest) arrive(s *state) {
 	if s.sent.claim > 0 {
 		h.claimTruth(s, s.sent.claim-1)
@@ -201,6 +210,7 @@ func (h *honest) successors(s state, spent uint64) {
 	h.handOver(s)
 	h.amend(s)
 	try(h.send)
+	try(h.sendStale)
 	if s.sent.left > 0 {
 		try(h.arrive) // It may be quicker than is promised.
 	}
