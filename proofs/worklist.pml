@@ -7,18 +7,13 @@
    A liar may make a split first at any replica, and may lose his seat in any block. He may give each replica the true claim or
    another, and a block may refuse either.
 
-   With -DVOTE the move is a vote, which travels as a claim does. In the liar's place is an older vote of the honest seat's own, which
-   has the same slot, and which any replica may take until a block has it. The vote is then in by the fourth tick.
-   That takes five blocks, so restarts and old calls are left to the claim's search.
+   -DCLAIM also stands for a vote on every closed epoch. The liar's claims are then the seat's own older votes, which have a slot apart.
 
    With -DMOVING the replica that the seat cannot reach may be another in each call.
    -DGATHER is a rule that was rejected: a tick's majority may have ended their rounds on different calls. See journal/bugs/bug-2600.
 
    Each WITHOUT_ name takes out one rule. It is off by default, since the model must hold. With -DCLAIM add -DLAST=3, or the search is very long. */
 
-#ifdef VOTE
-#define CLAIM
-#endif
 #ifndef LAST
 #define LAST 4
 #endif
@@ -30,22 +25,9 @@
 #define HONEST 1
 #define LIAR 2
 #define OTHER 4
-#define STALE LIAR
-
-/* A move must be in before so many ticks have passed without it. */
-#if defined(WITHOUT_THE_FOURTH_TICK)
-#define TICKS 3
-#elif defined(VOTE)
-#define TICKS 4
-#else
-#define TICKS 2
-#endif
 
 /* These are heights: the last block, and those after which the move was due, and was made. */
 byte height, due = NEVER, made = NEVER, ticked, missed;
-#ifdef VOTE
-byte staleMade = NEVER;
-#endif
 /* A replica holds the call of this term and height. Term 0 is none. */
 byte term[3], at[3], pool[3];
 bit owed[3], paid[3];
@@ -70,7 +52,7 @@ hidden byte h;
 #define ASKS(r) (term[r] && LISTED(at[r]))
 
 /* A split is named by its node. A claim is named by its seat, so the two of the liar's have one name. */
-#ifdef VOTE
+#ifdef WITHOUT_TWO_SLOTS_FOR_VOTES
 #define NAMES(r) (pool[r] != 0)
 #elif defined(CLAIM) && !defined(WITHOUT_CLAIMS_BY_SEAT)
 #define NAMES(r) ((pool[r] & HONEST) | ((pool[r] & (LIAR | OTHER)) != 0) << 1)
@@ -119,12 +101,7 @@ inline open(block) {
 #endif
 }
 
-#ifdef VOTE
-#define TIMELY(H) (H == call)
-#else
-#define TIMELY(H) 1
-#endif
-#define NEWER(T, H) (TIMELY(H) && T <= era && H <= LAST && (sent[T] >> H) & 1 && (T > term[_pid] || T == term[_pid] && H > at[_pid]))
+#define NEWER(T, H) (T <= era && H <= LAST && (sent[T] >> H) & 1 && (T > term[_pid] || T == term[_pid] && H > at[_pid]))
 #define HEAR(T, H) :: d_step { NEWER(T, H) -> hold(_pid, T, H) }
 #define HEAR_TERM(T) HEAR(T, 0) HEAR(T, 1) HEAR(T, 2) HEAR(T, 3) HEAR(T, 4) HEAR(T, 5)
 
@@ -140,21 +117,15 @@ active [3] proctype replica() {
 #define MATTERS (HOLDS(_pid) || _pid == leader)
 	:: d_step { MATTERS && owed[_pid] -> take(HONEST); flooded = flooded || HOLDS(_pid) }
 	:: d_step { flooded && HOLDS(_pid) && !SETTLED(_pid) -> take(HONEST) }
-#ifdef VOTE
-	:: d_step { MATTERS && term[_pid] && staleMade > at[_pid] && !pool[_pid] -> take(STALE) }
-#else
 	:: d_step { MATTERS && ASKS(_pid) && !(pool[_pid] & (LIAR | OTHER)) -> take(LIAR) }
 	:: d_step { MATTERS && ASKS(_pid) && !(pool[_pid] & (LIAR | OTHER)) -> take(OTHER) }
-#endif
 #else
 	:: d_step { owed[_pid] -> take(HONEST); flooded = 1 }
 	:: d_step { flooded && ASKS(_pid) && !pool[_pid] -> take(HONEST) }
 	:: d_step { ASKS(_pid) && !pool[_pid] -> take(LIAR) }
 #endif
 	:: d_step { HOLDS(_pid) && !owed[_pid] && !reports[_pid] -> reports[_pid] = 1 << NAMES(_pid) }
-#ifndef VOTE
 	:: d_step { (_pid != leader || era == 0) -> pool[_pid] = 0; term[_pid] = 0; at[_pid] = 0; owed[_pid] = 0; paid[_pid] = 0 } /* It restarts. */
-#endif
 #ifdef GATHER
 	:: d_step { out && REPORTED(_pid) -> kept[_pid] = call + 1 }
 #endif
@@ -181,10 +152,6 @@ active proctype lead() {
 	:: d_step { out && height > call -> open(height) }
 #endif
 	:: atomic { era && height < LAST -> height++;
-#ifdef VOTE
-		made = (made == NEVER && queue & HONEST -> height : made);
-		staleMade = (staleMade == NEVER && queue -> height : staleMade);
-#else
 		if
 		:: !LISTED(height - 1) || !(queue & (HONEST | LIAR))
 		:: LISTED(height - 1) && queue & HONEST -> made = height
@@ -193,7 +160,6 @@ active proctype lead() {
 		:: !(queue & HONEST) && queue & LIAR /* The block refuses it. */
 #endif
 		fi;
-#endif
 		queue = 0;
 		if
 #ifdef WITHOUT_THE_NEWEST_ROUND
@@ -203,7 +169,7 @@ active proctype lead() {
 #else
 		:: closed && heard + 1 >= ticked
 #endif
-			-> ticked = height; missed = missed + (due < height && made == NEVER); assert(missed < TICKS)
+			-> ticked = height; missed = missed + (due < height && made == NEVER); assert(missed < 2)
 		:: skip
 		fi;
 		if :: due == NEVER -> due = height :: skip fi

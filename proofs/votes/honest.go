@@ -34,7 +34,7 @@ type epoch struct {
 
 const excused = -1
 
-// message is the seat's vote and claim on their way. There is one at a time, as a call has one slot for each seat.
+// message is the seat's vote and claim on their way. There is one at a time, as a replica takes one from a seat in each call.
 type message struct {
 	left  int8 // It is in after so many more ticks that are not lost. At 0 there is none.
 	votes int8 // It covers so many pending epochs.
@@ -210,7 +210,9 @@ func (h *honest) successors(s state, spent uint64) {
 	h.handOver(s)
 	h.amend(s)
 	try(h.send)
-	try(h.sendStale)
+	if h.without == "two slots for votes" {
+		try(h.sendStale)
+	}
 	if s.sent.left > 0 {
 		try(h.arrive) // It may be quicker than is promised.
 	}

@@ -34,10 +34,7 @@ func (z sizes) period() int8 { return max(z.grace, z.spacing) }
 
 // sized derives the span and the bucket. The allowance is about 3/8 of the span, as at the reference constants.
 func (z sizes) sized() sizes {
-	allowance := chain.MostLate(uint64(z.budget), uint64(z.move), uint64(z.spacing))
-	if z.without == "allowing for stale votes" {
-		allowance = chain.MostLate(uint64(z.budget), uint64(z.move), uint64(z.period()))
-	}
+	allowance := chain.MostLate(uint64(z.budget), uint64(z.move), uint64(z.period()))
 	z.span = int8(allowance * 8 / 3)
 	if z.without == "allowing for closes in an outage" {
 		allowance = uint64(z.budget)
@@ -68,7 +65,7 @@ func usual() (all []variant) {
 		"sparing ticks with rivals", "refilling in a dispute", "sparing the ticks after a dispute",
 		"excusing a rekey", "excusing replaced votes", "excusing a newcomer", "emptying no bucket during a wait",
 		"filling when the wait runs out", "waiting until the next seat is timely", "filling at an amendment")
-	plant("honest", checkHonest, sizes{budget: 2, move: 1, grace: 3, spacing: 2, pending: 3}, "time to contest a lie", "allowing for stale votes")
+	plant("honest", checkHonest, sizes{budget: 2, move: 1, grace: 3, spacing: 2, pending: 3}, "time to contest a lie", "two slots for votes")
 	idle := sizes{budget: 4, move: 1, grace: 2, spacing: 6, pending: 1, idleTicksCount: true}
 	plant("honest", checkHonest, idle, "refilling when idle")
 	plant("hostile", hostile.check, small, "owing a vote on every pending epoch", "keeping the bucket at a rekey", "an empty bucket for unbonding money")

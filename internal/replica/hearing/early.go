@@ -39,8 +39,9 @@ func (h *Hearer) agreedEnd() (end chain.StateRoot, agreed bool) {
 	votes, pooled := h.call.Votes, map[chain.Key]chain.StateRoot{}
 	for _, m := range h.pool.moves {
 		if tally, ok := m.Move.Move.(chain.Tally); ok {
-			e, _ := tally.Vote.On(votes.Confirmed + 1)
-			pooled[m.Seat] = e.End
+			if e, covered := tally.Vote.On(votes.Confirmed + 1); covered {
+				pooled[m.Seat] = e.End
+			}
 		}
 	}
 	for i, voter := range votes.Voters {

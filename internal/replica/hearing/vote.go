@@ -7,10 +7,10 @@ import (
 )
 
 // A seat that is late with its votes loses its veto, so a vote needs the guarantee that a claim has, and travels as one does.
-// Each seat has one slot for a vote in each call. What fills it is pooled, flooded and reported, so a tick holds it.
+// Each seat has two slots for votes in each call. What fills them is pooled, flooded and reported, so a tick holds it.
 //
 // A vote is not asked for, since it comes with the backing, which is sooner than the claim can. It travels as a tally with one signer.
-// A liar can cost a round only one signature's check, and one small message on each link.
+// A liar can cost a round only two signatures' checks, and two small messages on each link.
 
 // voteSlot returns the slot that a seat's vote would fill, if that is open and the call wants the vote.
 func (h *Hearer) voteSlot(owner chain.Key, vote chain.Vote) (worklist.Slot, bool) {
@@ -18,7 +18,7 @@ func (h *Hearer) voteSlot(owner chain.Key, vote chain.Vote) (worklist.Slot, bool
 	if !seated || h.call.Votes == nil {
 		return worklist.None, false
 	}
-	slot := h.call.VoteOf(seat)
+	slot := h.call.VoteOf(seat, vote.Last())
 	return slot, h.open(slot) && h.call.Votes.Wants(seat, vote)
 }
 

@@ -55,7 +55,7 @@ func TestAVoteIsPooledFloodedAndReportedOnceInEachCallUntilTheLedgerHasIt(t *tes
 	l := b.connectSigned(votingFor(1))
 	b.pass(20 * ms)
 	b.must(l.Back(votingFor(2)))
-	if b.untilDone(); !b.round.named.has(b.call.VoteOf(0)) || b.round.named.has(0) {
+	if b.untilDone(); !b.round.named.has(b.call.VoteOf(0, 1)) || b.round.named.has(0) {
 		t.Errorf("it reports %x", b.round.named)
 	}
 	b.called(2, list)
@@ -70,7 +70,7 @@ func TestAVoteIsPooledFloodedAndReportedOnceInEachCallUntilTheLedgerHasIt(t *tes
 
 func TestNoTickLeavesOutAVoteThatAMajorityHasReported(t *testing.T) {
 	b := leading(t, votingList())
-	b.reportDone(threePeers, b.call.VoteOf(0))
+	b.reportDone(threePeers, b.call.VoteOf(0, 2))
 	b.voteFromPeer(CallID{b.followed().Term, 9}, votingFor(2))
 	if b.pass(20 * ms); b.block(votingList()).Tick {
 		t.Fatal("a block is a tick without it")
@@ -87,7 +87,7 @@ func TestALateVoteHoldsUpNoRound(t *testing.T) {
 	b.called(1, votingList())
 	b.pass(b.Timing.Claims + 40*ms)
 	b.connectSigned(votingFor(2))
-	if b.untilDone(); b.round.named.has(b.call.VoteOf(0)) || len(b.floodedVotes()) != 1 {
+	if b.untilDone(); b.round.named.has(b.call.VoteOf(0, 2)) || len(b.floodedVotes()) != 1 {
 		t.Errorf("it reports %x, and has flooded %v", b.round.named, b.floodedVotes())
 	}
 }
@@ -156,5 +156,15 @@ func TestTheLeaderAsksForPagesOnceEveryElectorHasVotedAndKeepsOnlyRightOnes(t *t
 	b.answer(l) // The state has no such second page.
 	if pages := b.Cut().EarlyPages; len(pages) != 1 || pages[0].Number != 0 || len(b.ask(l)) > 0 {
 		t.Errorf("it has %d pages", len(pages))
+	}
+}
+
+// Whoever has held back a seat's old votes could otherwise give the leader one in each call, and so keep the seat late.
+func TestAnOldVoteCannotKeepOutOneOnEveryClosedEpoch(t *testing.T) { // bug 3203
+	b := leading(t, votingList())
+	b.voteFromPeer(b.followed(), votingFor(1))
+	b.voteFromPeer(b.followed(), votingFor(2))
+	if lane := b.block(votingList()); len(lane.Votes) != 2 || lane.Votes[1].Move.(chain.Tally).Vote.Last() != 2 {
+		t.Errorf("the lane has the votes %+v", lane.Votes)
 	}
 }

@@ -60,8 +60,7 @@ func laterPayouts(l *ledger.Ledger, oldest Payout) (later []Payout) {
 // Wants reports whether a vote would take a seat further, as far as the list can tell. A vote may go beyond the list's epochs,
 // but must agree with it where they meet. Otherwise a validator that is stuck in another history could use up its twin's slot.
 func (v *Votes) Wants(seat Slot, vote chain.Vote) bool {
-	closed := v.Confirmed + uint64(len(v.Pending))
-	if !vote.Valid() || vote.Last() <= v.Voters[seat].Reach || vote.First > closed {
+	if !vote.Valid() || vote.Last() <= v.Voters[seat].Reach || vote.First > v.closed() {
 		return false
 	}
 	if e, covered := vote.On(v.Confirmed); covered && e.End != v.State || vote.First == v.Confirmed+1 && vote.Start != v.State {
@@ -75,8 +74,19 @@ func (v *Votes) Wants(seat Slot, vote chain.Vote) bool {
 	return true
 }
 
-// VoteOf returns the slot for the vote of the seat with an index. The list must have Votes.
-func (x *Index) VoteOf(seat Slot) Slot { return Slot(len(x.Seats)) + seat }
+// VoteOf returns the slot for a vote of the seat with an index, up to an epoch. The list must have Votes.
+//
+// Each seat has two. One is for a vote on all the list's closed epochs, and the other for any shorter one. With only one,
+// whoever has held back a seat's old votes could fill it with those, call after call, and so keep the seat late.
+func (x *Index) VoteOf(seat Slot, last uint64) Slot {
+	slot := Slot(len(x.Seats)) + 2*seat
+	if last < x.Votes.closed() {
+		slot++
+	}
+	return slot
+}
+
+func (v *Votes) closed() uint64 { return v.Confirmed + uint64(len(v.Pending)) }
 
 const sectionVotes = 1
 
