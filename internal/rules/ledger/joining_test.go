@@ -49,9 +49,16 @@ func TestANewcomerWithinTheGraceIsFilledOnceAndHasAVetoOnEpochsThatHaveClosed(t 
 // The newcomer is told that it is safe, and so a game that began before it had caught up must leave it alone.
 func TestAGameLeavesAloneANewcomerThatCaughtUpAfterItsClose(t *testing.T) {
 	w, truth := pending(t, voting(), 1), anyStory('t')
+	w.step(true, honestSeat, liarSeat)
 	w.last(chain.OK, w.entry(bob, chain.Stake{Amount: bond}))
-	w.wantTokens(bob, 21) // Nothing is overdue yet.
-	w.refute(truth, anyStory('x'))
-	w.until(confirmed)
+	w.wantTokens(bob, 0) // Nothing is overdue yet, but it has never voted.
+	seat := w.voter(bob).Account
+	w.last(chain.OK, w.entry(bob, chain.Rekey{Key: playing(seat)}), w.tally(w.ballot(1, truth), seat))
 	w.wantTokens(bob, 21)
+	w.refute(truth, anyStory('x'))
+	for w.ConfirmedEpoch() < 2 {
+		w.try()
+	}
+	w.wantTokens(bob, 21)
+	w.wantTokens(liar, 0)
 }

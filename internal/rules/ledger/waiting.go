@@ -48,7 +48,7 @@ func (d *Draft) chargeSeats(tick bool) {
 		seat, late := was, s.reach(was.Voter) < l.overdue(b.GraceAt(was.Spent))
 		if !seat.Joining {
 			seat.Spent = b.AfterTick(seat.Spent, late, counted, spared)
-		} else if late = s.reach(was.Voter) < l.overdue(b.Grace); !late {
+		} else if late = s.reach(was.Voter) < max(l.overdue(b.Grace), min(l.OpenEpoch()-1, 1)); !late {
 			seat.Spent, seat.Joining, seat.excused = 0, false, l.OpenEpoch()-1
 		}
 		if !late {
