@@ -22,13 +22,14 @@ type outlook struct {
 	holdings
 	now            time.Time
 	owner, playing chain.Key
+	process        *api.ValidatorStatus
 }
 
 func (v *Validator) look() outlook {
 	news, _ := v.seat.News()
 	held, _ := v.held.Get()
 	playing, _ := v.seat.Keys()
-	return outlook{news, held, time.Now(), v.options.Seat.Seat(), playing}
+	return outlook{news, held, time.Now(), v.options.Seat.Seat(), playing, v.describeProcess()}
 }
 
 // fresh allows for three heads to be lost, and on a chain with quick blocks for a busy machine too.
@@ -220,7 +221,7 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		Agrees: o.alarm == nil && !o.lieAhead() && !o.seatless(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 		Doubt:     "it is a validator, and does not check what the guest does with the money; ask a watcher",
-		Validator: v.describeProcess(),
+		Validator: o.process,
 	}
 	if a := o.agenda(); o.Newest.Serving {
 		status.ConfirmedEpoch, status.Epoch, status.TrustedEpoch = a.Confirmed, a.Confirmed+1, a.recorded
