@@ -293,7 +293,7 @@ func TestAnyCombination(t *testing.T) {
 			for range 1 + r.IntN(3) {
 				groups = append(groups, Group{
 					Epoch: 1 + r.Uint64N(2), Members: r.IntN(4), Claims: r.IntN(12), Lies: r.IntN(12),
-					LieAt: some[Place](r, placeWords), LieKind: some[Kind](r, kindWords), Tactics: some[Tactic](r, tacticWords),
+					LieAt: some[Place](r, placeWords), LieKind: some[Kind](r, kindWords), Tactics: some[Tactic](r, tacticWords[:VoteOnly]),
 					Start: Start(r.IntN(len(startWords))), Timing: Timing(r.IntN(len(timingWords))),
 				})
 			}

@@ -74,6 +74,7 @@ type Attacker struct {
 	// These are for a continuous chain.
 	line      []*pendingEpoch // from the last that is decided
 	confirmed uint64          // by the blocks that were taken; it lags behind decided while the attacker catches up
+	past      []pastEpoch     // the newest confirmed epochs, if the chain has votes
 	branches  map[int]branch  // by validator
 }
 

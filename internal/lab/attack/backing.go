@@ -43,13 +43,18 @@ func (a *Attacker) endorsement(signer int, p *pendingEpoch) (_ chain.Span, signs
 	c := p.campaign
 	if signer >= firstStandIn {
 		lastCall := c.game != nil && c.lastCall(c.game.Ticks())
-		return p.Truth, a.standIns[signer-firstStandIn].signs(p.closedAt, a.clock.Elapsed(), lastCall)
+		seat := a.standIns[signer-firstStandIn]
+		if seat.conduct(p.closedAt) == WrongEnd {
+			return miscomputed(p.Truth), true
+		}
+		return p.Truth, seat.signs(p.closedAt, a.clock.Elapsed(), lastCall)
 	}
 	for _, s := range c.squads {
-		if !s.uses(Endorse) || !slices.Contains(s.members, signer) {
+		if !s.uses(Endorse, VoteOnly) || !slices.Contains(s.members, signer) {
 			continue
 		}
-		if i := slices.IndexFunc(c.lies, func(l *lie) bool { return l.squad == s && l.index == 0 && l.posted }); i >= 0 && a.hasTurnToSpare(signer) {
+		signed := func(l *lie) bool { return l.squad == s && l.index == 0 && (l.posted || s.uses(VoteOnly)) }
+		if i := slices.IndexFunc(c.lies, signed); i >= 0 && a.hasTurnToSpare(signer) {
 			s.signers[signer] = true
 			s.outcome.Signers = len(s.signers)
 			return c.lies[i].span, true

@@ -239,6 +239,9 @@ func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
 // decided takes the epoch's confirmation, and gives the last orders.
 func (c *campaign) decided(confirmed *chain.Confirmation) []order {
 	for _, s := range c.squads {
+		if s.uses(VoteOnly) {
+			continue
+		}
 		if o := s.outcome; o.Claims < s.Claims {
 			s.note("only %d of %d claims were made in time", o.Claims, s.Claims)
 		} else if o.Lies < s.plannedSteps() {

@@ -121,6 +121,7 @@ func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []ord
 		if last = append(last, c.stamp(c.decided(&won))...); won.Span != c.truth.span {
 			return pending, last, a.standDown()
 		}
+		a.notePast(a.line[0])
 	}
 	if a.height >= a.head {
 		a.sendIn(b.Outcome.Standing.Open.Epoch, func(s *squad) bool { return !s.NeedsSwitch() })
@@ -138,7 +139,7 @@ func (a *Attacker) awaits(s *squad) bool { return s.Epoch == 0 || s.Epoch > a.de
 func (a *Attacker) sendIn(epoch uint64, suits func(*squad) bool) {
 	served := map[int]bool{}
 	for i, s := range a.squads {
-		if missed := s.Epoch; a.retry && !a.awaits(s) && s.Claims > 0 && s.outcome.Claims == 0 {
+		if missed := s.Epoch; a.retry && !a.awaits(s) && s.Claims > 0 && !s.hasLied() {
 			again := s.roster
 			again.Epoch = 0
 			s = newSquad(again)

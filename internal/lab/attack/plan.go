@@ -61,7 +61,7 @@ type Group struct {
 	LieKind []Kind   `toml:"lie_kind" placeholder:"KIND" help:"In turn: steal, omit, redirect, history_only, outbox_only, wrong_length, wrong_input, garbage."`
 	Start   Start    `toml:"start" placeholder:"WHEN" help:"soonest, before_honest, after_honest, mid_window, last_block or all_at_last."`
 	Timing  Timing   `toml:"timing" placeholder:"WHEN" help:"at_once, last_moment, trickle or on_fault."`
-	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout, prove, endorse."`
+	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout, prove, endorse, vote_only."`
 
 	// Gather is how many games a fault waits to see at once, if any does.
 	Gather int `toml:"-" kong:"-"`

@@ -110,7 +110,7 @@ func (s *seats) backOne(w way) {
 	client.Back(b)
 }
 
-// answer passes pages and parts, which would only help the honest side.
+// answer passes parts, and a liar passes pages, since those would only help the honest side.
 func (s *seats) answer(w way, q seatwire.Question) seatwire.Answer {
 	workOut, ok := s.play(w, q)
 	if !ok {
@@ -124,7 +124,10 @@ func (s *seats) answer(w way, q seatwire.Question) seatwire.Answer {
 func (s *seats) play(w way, q seatwire.Question) (func() chain.Move, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w.signer >= firstStandIn || q.ForPart() || q.Move.Kind == chain.KindPayPage {
+	if w.signer >= firstStandIn && !q.ForPart() {
+		return s.earlyPage(q.Move)
+	}
+	if q.ForPart() || q.Move.Kind == chain.KindPayPage {
 		return nil, false
 	}
 	news, _ := s.clients[w].News()

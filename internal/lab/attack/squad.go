@@ -18,7 +18,7 @@ type Outcome struct {
 	Won     bool   `json:"won"`    // one of the false claims was confirmed
 	Stolen  uint64 `json:"stolen"` // and paid the thief this much
 
-	Signers int `json:"signers,omitempty"` // the members who endorsed a lie
+	Signers int `json:"signers,omitempty"` // the members who signed a lie
 
 	// WrongAnswers counts the illegal moves that it gave when it was asked. They get no reason.
 	WrongAnswers int `json:"wrong_answers,omitempty"`
@@ -57,6 +57,11 @@ func (s *squad) note(format string, args ...any) {
 	if note := fmt.Sprintf(format, args...); !slices.Contains(s.outcome.Notes, note) {
 		s.outcome.Notes = append(s.outcome.Notes, note)
 	}
+}
+
+// hasLied reports whether the ledger has taken one of the squad's claims or, if it makes none, whether a member has voted for its lie.
+func (s *squad) hasLied() bool {
+	return s.outcome.Claims > 0 || s.uses(VoteOnly) && s.outcome.Signers > 0
 }
 
 func (s *squad) report() Outcome {

@@ -38,9 +38,10 @@ const (
 	Silent   // It has no connection.
 	HoldOut  // It is connected, and never signs.
 	SignLast // It signs when the window has all but passed.
+	WrongEnd // It has miscomputed, and signs what nobody claims.
 )
 
-var conductWords = []string{"agree", "late", "silent", "hold_out", "last_moment"}
+var conductWords = []string{"agree", "late", "silent", "hold_out", "last_moment", "wrong_end"}
 
 func (c Conduct) String() string { return conductWords[c] }
 
@@ -104,12 +105,18 @@ func (s standIn) connected(elapsed time.Duration) bool {
 	return elapsed >= time.Duration(s.Join) && s.conduct(elapsed) != Silent
 }
 
-// signs reports whether by now the seat endorses an epoch that closed at some time.
+// miscomputed is what a seat with a fault has in place of a true hash.
+func miscomputed[H ~[32]byte](truth H) H {
+	truth[0]++
+	return truth
+}
+
+// signs reports whether by now the seat signs the truth of an epoch that closed at some time.
 func (s standIn) signs(closed, now time.Duration, lastCall bool) bool {
 	switch s.conduct(closed) {
 	case Late:
 		return now >= closed+time.Duration(s.Lag)
-	case HoldOut:
+	case HoldOut, WrongEnd:
 		return false
 	case SignLast:
 		return lastCall

@@ -23,7 +23,7 @@ func TestStreamedFramesStandEveryKindPlaceAndTactic(t *testing.T) {
 		for _, place := range all[Place](placeWords) {
 			t.Run(fmt.Sprint(bits, place), func(t *testing.T) {
 				var groups []Group
-				for _, tactic := range all[Tactic](tacticWords) {
+				for _, tactic := range all[Tactic](tacticWords[:VoteOnly]) { // An hourly chain has no votes.
 					groups = append(groups, Group{Claims: 8, LieAt: []Place{place}, LieKind: all[Kind](kindWords), Tactics: []Tactic{tactic}})
 				}
 				w := newWorld(t, streamed(t, bits), groups...)

@@ -79,7 +79,7 @@ func (c *campaign) trulyClaimed() bool {
 
 func (c *campaign) mayClaim(l *lie) bool {
 	s, ticks := l.squad, c.game.Ticks()
-	if !s.started || !c.game.EntryOpen() {
+	if !s.started || !c.game.EntryOpen() || s.uses(VoteOnly) {
 		return false
 	}
 	if s.Start == LastBlock && l.index == len(s.claimants)-1 {

@@ -83,6 +83,7 @@ const (
 	Prove                      // claims that share a step prove forged frames after it, with the largest witnesses
 	Dawdle                     // offer only a few moves in each round, so that every one adds its debt to the wait
 	Endorse                    // every member signs the group's first lie of each epoch
+	VoteOnly                   // every member votes for that lie's end, and nobody claims it, so that no dispute spares the honest seat
 )
 
 var (
@@ -92,7 +93,7 @@ var (
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{
 		"copy", "claim_abandon", "copy_abandon", "self_play", "borrow_time",
-		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout", "prove", "dawdle", "endorse",
+		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout", "prove", "dawdle", "endorse", "vote_only",
 	}
 )
 

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -12,8 +13,8 @@ import (
 
 // Continuity measures a whole run of a continuous chain.
 type Continuity struct {
-	AgreedEpochs       int     `json:"agreed_epochs"`
-	SettledEpochs      int     `json:"settled_epochs"`
+	AgreedEpochs       int     `json:"agreed_epochs"`  // by an agreement or by votes
+	SettledEpochs      int     `json:"settled_epochs"` // by votes
 	PendingEpochsMax   uint64  `json:"pending_epochs_max"`
 	Records            int     `json:"records"`
 	UnrecordedMiBMax   float64 `json:"unrecorded_mib_max"` // as the guard counts them
@@ -23,6 +24,7 @@ type Continuity struct {
 	OutrunEpochs       int     `json:"outrun_epochs"`       // in which a lie was claimed before the truth
 	DormantSeatsMax    int     `json:"dormant_seats_max"`
 	HonestSilenceMax   uint64  `json:"honest_silence_max"`
+	HonestTokensMin    *uint64 `json:"honest_tokens_min,omitempty"` // It is nil if no honest seat had a bucket.
 	SeatsJoined        int     `json:"seats_joined"`
 	SeatsVacated       int     `json:"seats_vacated"`
 	Stipends           uint64  `json:"stipends"` // in cents
@@ -37,7 +39,7 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 	}
 	for _, e := range b.Entries {
 		if e.Move.Kind() == chain.KindSettlement {
-			f.SettledEpochs++
+			f.AgreedEpochs, f.SettledEpochs = f.AgreedEpochs+1, f.SettledEpochs+1
 		}
 	}
 	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
@@ -55,11 +57,14 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 			continue
 		}
 		stayed++
-		if s.silence > m.played().DormantTicks {
+		if m.votes() && m.tokens(s) == 0 || !m.votes() && s.silence > m.played().DormantTicks {
 			dormant++
 		}
 		if m.honest[key] {
 			raise(&f.HonestSilenceMax, s.silence)
+		}
+		if m.honest[key] && m.votes() && (f.HonestTokensMin == nil || m.tokens(s) < *f.HonestTokensMin) {
+			f.HonestTokensMin = new(m.tokens(s))
 		}
 	}
 	raise(&f.DormantSeatsMax, dormant)
@@ -156,7 +161,7 @@ func (c *checker) measureRequests(r *Report, settled settlements, t traffic, fir
 				continue
 			}
 			wait := float64(c.seen(asked.host, s.settled).Sub(asked.sent).Milliseconds()) / 1000
-			all = append(all, wait)
+			all, r.requests = append(all, wait), append(r.requests, requestWait{asked.sent, wait})
 			if firstDormant > 0 && s.saved > firstDormant {
 				later = append(later, wait)
 			}
@@ -164,6 +169,31 @@ func (c *checker) measureRequests(r *Report, settled settlements, t traffic, fir
 		}
 	}
 	r.RequestWaitP50S, r.RequestWaitP99S, r.DormantWaitP50S = percentile(all, 50), percentile(all, 99), percentile(later, 50)
+}
+
+// requestWait is when a withdrawal was requested, and how many seconds it then waited.
+type requestWait struct {
+	sent    time.Time
+	seconds float64
+}
+
+// Waits are from the request to the payout.
+type Waits struct {
+	Requests int     `json:"requests"`
+	P50S     float64 `json:"p50_s"`
+	P99S     float64 `json:"p99_s"`
+	MaxS     float64 `json:"max_s"`
+}
+
+// WaitsOf measures the withdrawals whose times of request are chosen.
+func (r *Report) WaitsOf(chosen func(sent time.Time) bool) Waits {
+	var waits []float64
+	for _, w := range r.requests {
+		if chosen(w.sent) {
+			waits = append(waits, w.seconds)
+		}
+	}
+	return Waits{len(waits), percentile(waits, 50), percentile(waits, 99), percentile(waits, 100)}
 }
 
 // addUp counts the work of a continuous chain over all its epochs, since one of them says little.

@@ -29,6 +29,7 @@ type Report struct {
 	RequestWaitP99S float64 `json:"request_wait_p99_s"`
 	RequestWaitMax  uint64  `json:"request_wait_max"`   // in blocks, from the one that saved it
 	DormantWaitP50S float64 `json:"dormant_wait_p50_s"` // of those saved after a seat first became dormant
+	requests        []requestWait
 
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`

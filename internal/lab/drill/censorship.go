@@ -23,6 +23,14 @@ type censorship struct {
 // holds reports whether an honest answer that is given now is kept from the ledger.
 func (cs *censorship) holds() bool { return slices.ContainsFunc(cs.censors, (*censor).holds) }
 
+// withhold notes that a tap has kept something from the ledger.
+func (cs *censorship) withhold() {
+	if !cs.withheld {
+		cs.withheld = true
+		cs.stuff()
+	}
+}
+
 // mayHoldAfter reports whether holds can be true once the director has seen the block at a height.
 func (cs *censorship) mayHoldAfter(height uint64) bool {
 	unseen := height - min(height, cs.now.height)

@@ -74,7 +74,7 @@ func (n *Narrator) paidOut(height uint64, f *flow, window uint64) {
 		return
 	}
 	if f.quick++; bits.OnesCount(f.quick) == 1 {
-		n.say(height, users, "epoch %d is paid %s after its close, since every awake seat has signed it", epoch, phrase.Count(blocks, "block"))
+		n.say(height, users, "epoch %d is paid %s after its close, since the seats agree on it", epoch, phrase.Count(blocks, "block"))
 	}
 }
 

@@ -48,11 +48,26 @@ func (g gate) admits(ctx context.Context, q question) bool {
 		return true
 	}
 	g.claimSent(q)
-	if !g.censorship.withheld {
-		g.censorship.withheld = true
-		g.censorship.stuff()
-	}
+	g.censorship.withhold()
 	return false
+}
+
+// admitsVote reports whether a new vote may go on.
+func (g gate) admitsVote() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.censorship.holds() {
+		return true
+	}
+	g.censorship.withhold()
+	return false
+}
+
+// nextChange is closed when a censor may next have changed its mind.
+func (g gate) nextChange() <-chan struct{} {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.censorship.changed
 }
 
 // sent is called once an answer has gone to the leader.

@@ -86,7 +86,10 @@ type Report struct {
 	RolledNodes     int `json:"rolled_nodes"`
 	RolledInDispute int `json:"rolled_in_dispute"`
 
-	LieSigners int `json:"lie_signers"` // the most seats that endorsed one false claim which the ledger had taken
+	LieSigners int `json:"lie_signers"` // the most seats that signed one lie
+
+	Waits []check.Waits `json:"waits"` // one for each [[expect.wait]]
+	began time.Time     // when the users started
 
 	Attacks []attack.Outcome `json:"attacks"`
 	Floods  []FloodReport    `json:"floods"`
@@ -171,11 +174,8 @@ func (s *supervisor) report() *Report {
 	}
 	for _, a := range r.Attacks {
 		r.Notes = append(r.Notes, a.Notes...)
-		if a.Claims > 0 {
-			r.LieSigners = max(r.LieSigners, a.Signers)
-		}
 	}
-	r.Notes = append(r.Notes, s.notes...)
+	r.Notes, r.began, r.LieSigners = append(r.Notes, s.notes...), s.clock.Began(), mostSigners(r.Attacks)
 	for _, v := range s.cluster.Daemons() {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
@@ -208,6 +208,13 @@ func (s *supervisor) report() *Report {
 	return r
 }
 
+func mostSigners(attacks []attack.Outcome) (most int) {
+	for _, a := range attacks {
+		most = max(most, a.Signers)
+	}
+	return most
+}
+
 func (r *Report) addHangs(victims []*victim) {
 	r.Hangs, r.DiskCalls = []Hang{}, []string{}
 	for _, v := range victims {
@@ -238,7 +245,7 @@ func (r *Report) conclude(verdict *check.Report, failures []error, expect scenar
 	if err := json.Unmarshal(text, &figures); err != nil {
 		return err
 	}
-	for _, missed := range expect.Missed(figures) {
+	for _, missed := range append(expect.Missed(figures), r.measureWaits(expect.Waits)...) {
 		r.Violations = append(r.Violations, check.Violation{Rule: "expect", Evidence: missed})
 	}
 	r.OK = len(r.Violations) == 0

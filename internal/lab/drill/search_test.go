@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
@@ -171,26 +172,6 @@ func search(t *testing.T, seed uint64, out string, draw func(uint64, *rand.Rand)
 	simulate(t, draw(seed, random), out, random, func(w *world) { w.storm(random) })
 }
 
-// The limit of agree-small is a wait in seconds, which only a simulated clock keeps on a busy machine.
-func TestAgreeSmallOnASimulatedCluster(t *testing.T) {
-	needs.Time(t)
-	text, err := os.ReadFile("../../../scenarios/agree-small.toml")
-	must(t, err)
-	out, random := t.TempDir(), rand.New(rand.NewPCG(1, 0))
-	simnet.Test(t, func(t *testing.T) {
-		simulate(t, string(text), out, random, func(w *world) {
-			for _, f := range w.Faults {
-				if f.Action != scenario.Kill || fmt.Sprint(f.Who) != "[leader]" {
-					t.Errorf("this test cannot play %+v", f)
-				}
-				w.clock.Await(w.ctx, time.Duration(f.At))
-				leader := []*simNode{w.nodes[w.leading()]}
-				w.playFor(f.Lasts(w.Chain), kill, leader, w.noteHarm(kill, leader), random)
-			}
-		})
-	})
-}
-
 // simulate plays a scenario's load, seats and lies beside some faults, and judges the record and the scenario's limits. It returns what the liars did.
 func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*world)) []attack.Outcome {
 	plan, err := scenario.Parse([]byte(text))
@@ -204,7 +185,7 @@ func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*wo
 	defer w.close()
 	w.usualLink = simnet.Link{Delay: time.Duration(random.IntN(10)) * time.Millisecond, Jitter: time.Millisecond}
 	w.network.SetDefault(w.usualLink)
-	must(t, w.found(guest.ELF()))
+	must(t, w.found(guestOf(plan.Chain)))
 	w.layOut(t, log)
 	w.hire(t, log)
 
@@ -215,11 +196,12 @@ func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*wo
 		t.Error(err)
 	}
 	if verdict != nil {
-		var report Report
+		report := Report{began: w.clock.Began(), LieSigners: mostSigners(w.attack.Report())}
 		must(t, report.conclude(verdict, nil, plan.Expect))
 		for _, v := range report.Violations {
 			t.Error(v)
 		}
+		t.Logf("the waits were %+v", report.Waits)
 		t.Logf("%d faults, %d blocks, %d false claims and %d payouts in %s",
 			w.struck, verdict.Blocks, verdict.FalseClaims, verdict.Paid, time.Since(began).Round(time.Second))
 	}
@@ -227,6 +209,13 @@ func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*wo
 		t.Logf("the scenario:\n%s\nwhat happened:\n%s", text, story)
 	}
 	return w.attack.Report()
+}
+
+func guestOf(c chain.Constants) []byte {
+	if c.Kernel() {
+		return guest.Kernel()
+	}
+	return guest.ELF()
 }
 
 // layOut writes the daemons' settings as kestrel init does.
@@ -278,6 +267,7 @@ func (w *world) hire(t *testing.T, log io.Writer) {
 	w.onClose(w.direct.Close)
 	w.load, err = load.New(w.LoadPlan(), w.genesis)
 	must(t, err)
+	w.load.GoBy(w.clock)
 	w.dismiss = w.load.Linger()
 	for _, address := range w.layout.Providers {
 		p := client.DialProvider(address, w.from(clients), client.AsExempt())
@@ -287,7 +277,7 @@ func (w *world) hire(t *testing.T, log io.Writer) {
 	w.load.SellTo(w.market)
 	w.stuffer = attack.NewStuffer(w.AttackPlan(), w.genesis, w.record) // It never runs, but the director tells it of censors.
 	w.attack, err = attack.New(w.AttackPlan(), w.genesis, attack.Options{
-		Observe: w.observeGames, SeatPorts: w.layout.SeatPorts, Cores: 1, Env: w.network.Host(clients).Start().Env(),
+		Observe: w.observeGames, Clock: w.clock, SeatPorts: w.layout.SeatPorts, Cores: 1, Env: w.network.Host(clients).Start().Env(),
 		Constants: w.AtHighestBond(), Record: w.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	must(t, err)

@@ -17,7 +17,7 @@ type Clock struct {
 	blockTime time.Duration
 
 	mu             sync.Mutex
-	readAt         time.Time
+	began, readAt  time.Time
 	reading, limit time.Duration
 	free           bool
 }
@@ -29,7 +29,9 @@ func ByTicks(blockTime time.Duration) *Clock {
 
 func (c *Clock) advance() {
 	now := time.Now()
-	if !c.readAt.IsZero() {
+	if c.readAt.IsZero() {
+		c.began = now
+	} else {
 		c.reading += now.Sub(c.readAt)
 	}
 	if c.free || c.blockTime == 0 {
@@ -44,6 +46,13 @@ func (c *Clock) Elapsed() time.Duration {
 	defer c.mu.Unlock()
 	c.advance()
 	return c.reading
+}
+
+// Began is the real time at which the clock started.
+func (c *Clock) Began() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.began
 }
 
 // Tick tells the clock that the ledger has made one.

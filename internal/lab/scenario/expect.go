@@ -3,6 +3,8 @@ package scenario
 import (
 	"fmt"
 	"reflect"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // Expect is the [expect] table: limits on the report's figures, which the run
@@ -10,6 +12,16 @@ import (
 type Expect struct {
 	AtMost  Limits `toml:"at_most"`
 	AtLeast Limits `toml:"at_least"`
+	Waits   []Wait `toml:"wait"`
+}
+
+// Wait is one [[expect.wait]] table. It limits the waits of the withdrawals that were requested in one part of the run.
+type Wait struct {
+	From  chain.Duration `toml:"from_s"`
+	Until chain.Duration `toml:"until_s"` // 0 means the end
+	P50   chain.Duration `toml:"p50_s"`   // 0 sets no limit, here and below
+	P99   chain.Duration `toml:"p99_s"`
+	Max   chain.Duration `toml:"max_s"`
 }
 
 // Limits are named after the report's keys. Nil sets no limit.
@@ -89,6 +101,7 @@ type Limits struct {
 	OutrunEpochs       *float64 `toml:"outrun_epochs"`
 	DormantSeatsMax    *float64 `toml:"dormant_seats_max"`
 	HonestSilenceMax   *float64 `toml:"honest_silence_max"`
+	HonestTokensMin    *float64 `toml:"honest_tokens_min"`
 	SeatsJoined        *float64 `toml:"seats_joined"`
 	SeatsVacated       *float64 `toml:"seats_vacated"`
 	ImposedTicksMax    *float64 `toml:"imposed_ticks_max"`
