@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -63,6 +64,16 @@ func withBeacons(v Verdict, beacons []reading) Verdict {
 	}
 	v.Pace = min(v.Pace, pace)
 	return v
+}
+
+// rehearsed takes the readings of the beacons, and lets one on loopback stand for a distant one if the replica may do without any.
+// So an operator can rehearse on one machine. Such a beacon shows no flood, but it must still echo.
+func (p *Prober) rehearsed(beacons []reading) []reading {
+	for i, address := range p.Beacons {
+		host, _, _ := net.SplitHostPort(address) // CheckBeacons has seen it.
+		beacons[i].near = beacons[i].near && !(p.WithoutUplink && client.IsLoopback(host))
+	}
+	return beacons
 }
 
 // needsBeacon reports whether the probes of a replica that names no beacon can allow no tick.
@@ -170,7 +181,7 @@ func (p *Prober) keepFinding(ctx context.Context, beacon *peer) {
 // reportBeacons says so if some beacon is of no use, so that a spare which has died is noticed before it is needed.
 func (p *Prober) reportBeacons() {
 	var faults []error
-	for i, b := range readAll(p.beacons, time.Now()) {
+	for i, b := range p.rehearsed(readAll(p.beacons, time.Now())) {
 		switch {
 		case b.near:
 			faults = append(faults, fmt.Errorf("the beacon %s has echoed within 2 ms, so it may share the uplink", p.Beacons[i]))

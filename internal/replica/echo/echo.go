@@ -139,7 +139,7 @@ func (p *Prober) verdictBy(trip func(*tally) time.Duration) Verdict {
 	case exit != nil && exit.Disputed:
 		v.Pace, v.Lacks = 0, errTwoWaysIn
 	case len(p.beacons) > 0:
-		v = withBeacons(v, readBy(p.beacons, trip))
+		v = withBeacons(v, p.rehearsed(readBy(p.beacons, trip)))
 	case p.needsBeacon():
 		v.Pace, v.Lacks = 0, ErrNoBeacon
 	}
