@@ -11,11 +11,15 @@ import (
 func (c Constants) Continuous() bool { return c.CloseBlocks > 0 }
 
 // ReferenceContinuous returns a new chain's constants: the reference's, with continuous settlement and larger blocks.
-func ReferenceContinuous() Constants {
+// They are for the built-in guest. WithKernel gives the kernel's.
+func ReferenceContinuous() Constants { return ReferenceContinuousOf(DefaultRules) }
+
+// ReferenceContinuousOf returns those constants for any edition.
+func ReferenceContinuousOf(rules uint64) Constants {
 	c := Continuous.Base()
 	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs, c.PipelineTicks = 300, 2, 1<<27, 256, 30
-	c.LapseTicks, c.Rules = c.UnbondBlocks, DefaultRules
-	return c
+	c.LapseTicks, c.Rules = c.UnbondBlocks, rules
+	return c.WithVotes()
 }
 
 // StepRate is how many steps each block gives back to the bucket on which messages draw.
@@ -73,6 +77,21 @@ func (c Constants) checkContinuous() error {
 		return fmt.Errorf("record_epochs is %d; set it to at least %d, or closes may wait for records", c.RecordEpochs, least)
 	}
 	return nil
+}
+
+// FitWindow raises the constants that must grow with a continuous chain's window.
+func (c Constants) FitWindow() Constants {
+	if !c.Continuous() || c.hourly().Validate() != nil {
+		return c
+	}
+	c.DormantTicks = max(c.DormantTicks, c.Window)
+	if c.LapseTicks > 0 {
+		c.LapseTicks = max(c.LapseTicks, 4*c.DormantTicks)
+	}
+	if c.Pipelined() {
+		c.RecordEpochs = max(c.RecordEpochs, c.leastRecordEpochs())
+	}
+	return c
 }
 
 // leastRecordEpochs keeps a pipelined chain's closes from waiting for records.

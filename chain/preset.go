@@ -33,7 +33,7 @@ func (p Preset) Base() Constants {
 	if p == Continuous {
 		c.BlockMoves = 48 << 10
 	}
-	c.MoveLifetime = c.UsualLifetime()
+	c.MoveLifetime, c.Rules = c.UsualLifetime(), DefaultRules
 	return c
 }
 
@@ -46,20 +46,19 @@ func (c Constants) UsualLifetime() uint64 {
 }
 
 // Fill sets those constants of continuous settlement that are 0, in proportion to the window and the history, and lowers
-// BlockSteps if the history is too short for it. Its Base becomes ReferenceContinuous. Only the preset
+// BlockSteps if the history is too short for it. It keeps the edition, and its Base becomes ReferenceContinuous. Only the preset
 // Continuous changes anything, and constants that are out of range are left for Validate to refuse.
 func (p Preset) Fill(c Constants) Constants {
 	if p != Continuous || c.hourly().Validate() != nil {
 		return c
 	}
-	ref, named := ReferenceContinuous(), c
+	ref, named := ReferenceContinuousOf(ProgressRules), c // WithVotes takes it on from there.
 	c.BlockSteps = min(c.BlockSteps, c.EpochSteps()/4)
 	c.DormantTicks = cmp.Or(c.DormantTicks, c.Window)
 	c.CloseBlocks = cmp.Or(c.CloseBlocks, min(ref.CloseBlocks, c.EpochBlocks))
 	c.CarrySteps = cmp.Or(c.CarrySteps, 2*c.BlockSteps)
 	c.PipelineTicks = cmp.Or(c.PipelineTicks, c.usualPipelineTicks())
 	c.LapseTicks = cmp.Or(c.LapseTicks, max(c.UnbondBlocks, c.DormantTicks*(ref.LapseTicks/ref.DormantTicks)))
-	c.Rules = max(c.Rules, DefaultRules)
 	c.RecordEpochs = cmp.Or(c.RecordEpochs, max(c.leastRecordEpochs(), min(c.Window*ref.RecordEpochs/ref.Window, maxRecordEpochs)))
 	c = c.WithVotes()
 	c.CloseBlocks, c.RecordEpochs = cmp.Or(named.CloseBlocks, c.CloseBlocks), cmp.Or(named.RecordEpochs, c.RecordEpochs)

@@ -7,7 +7,9 @@ import (
 )
 
 func TestThePresetsGiveTheReferences(t *testing.T) {
-	for preset, want := range map[chain.Preset]chain.Constants{chain.Hourly: chain.Reference(), chain.Continuous: chain.ReferenceContinuous()} {
+	hourly := chain.Reference()
+	hourly.Rules = chain.DefaultRules
+	for preset, want := range map[chain.Preset]chain.Constants{chain.Hourly: hourly, chain.Continuous: chain.ReferenceContinuous()} {
 		if got := preset.Fill(preset.Base()); got != want {
 			t.Errorf("%s gives %+v, want %+v", preset, got, want)
 		}
@@ -23,7 +25,7 @@ func TestThePresetsGiveTheReferences(t *testing.T) {
 func TestTheContinuousPresetFitsAnyWindowAndHistory(t *testing.T) {
 	for window := uint64(15); window <= 4000; window++ {
 		c := chain.Reference()
-		c.Window, c.TraceBits = window, 12+int(window%21)
+		c.Rules, c.Window, c.TraceBits = chain.ProgressRules, window, 12+int(window%21) // The budgets leave no room for votes.
 		c.CensorshipBudget, c.AbsenceBudget = (window-13)/2, (window-13)/2
 		if c = chain.Continuous.Fill(c); c.Validate() != nil || !c.Pipelined() {
 			t.Fatalf("a window of %d gives %+v: %v", window, c, c.Validate())

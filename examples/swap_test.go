@@ -4,6 +4,7 @@ import (
 	"bytes"
 	_ "embed"
 	"encoding/binary"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -106,24 +107,24 @@ func TestASwapThatBreaksThePromiseToProvidersIsCaught(t *testing.T) {
 	}
 }
 
-func found(t *testing.T, c chain.Constants, elf []byte, timed bool) (*genesis.Genesis, error) {
-	layout := setup.Layout{Replicas: []string{"r1:7401", "r2:7401", "r3:7401", "r4:7401", "r5:7401"}, WithoutUplink: true}
-	g, _, err := setup.Init(t.TempDir(), setup.Plan{Name: "swap", Constants: c, Guest: elf, TimedGuest: timed}, layout)
-	return g, err
-}
-
-// install tries both ways of giving a guest to a chain for real money.
-func install(t *testing.T, c chain.Constants, elf []byte, timed bool) map[string]error {
-	g, err := found(t, c, guest.ELF(), false)
+// stored stands for a chain for real money that an earlier release founded.
+func stored(t *testing.T, c chain.Constants, elf []byte) *genesis.Genesis {
+	authority := chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	g, err := setup.Founding{Name: "swap", Constants: c, Guest: elf, Authority: authority, Users: []genesis.Account{{Key: chain.Key{2}}}}.Genesis()
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := council.Proposal{Genesis: g, Serial: 1, Terms: new(*g.Terms())}
-	if err := errors.Join(p.Install(elf), p.Check()); err != nil {
-		t.Fatal(err)
+	return g
+}
+
+// install proposes a guest.
+func install(t *testing.T, g *genesis.Genesis, elf []byte) *council.Proposal {
+	p := &council.Proposal{Genesis: g, Serial: 1, Terms: new(*g.Terms())}
+	err := p.Install(elf)
+	if p.ClearScratch(); errors.Join(err, p.Check()) != nil {
+		t.Fatal(err, p.Check())
 	}
-	_, err = found(t, c, elf, timed)
-	return map[string]error{"founding": err, "amending": p.CheckPace(timed)}
+	return p
 }
 
 // With a scattered store in every 42 steps a proof takes seconds, and with one in 426 milliseconds.
@@ -131,10 +132,12 @@ func TestAGuestThatWouldOutlastAValidatorsClockFailsItsTrial(t *testing.T) {
 	for steps, refused := range map[int]bool{42: true, 426: false} {
 		scatter := fmt.Sprintf(`for (uint64_t n = (m->allowance - CALL_STEPS) / %d, x = m->seed; n > 0; n--) {
 			x = x * 6364136223846793005 + 1; scratch[x >> 42] = x; } return on_call(call);`, steps)
-		for how, err := range install(t, chain.ReferenceContinuous(), edited(t, "return on_call(call);", scatter), true) {
-			if errors.Is(err, bare.ErrTooManyStores) != refused || !refused && err != nil {
-				t.Errorf("%s, with a store in %d steps: %v", how, steps, err)
-			}
+		next := install(t, stored(t, chain.ReferenceContinuousOf(chain.ProgressRules), swap), edited(t, "return on_call(call);", scatter))
+		if err := next.CheckPace(); errors.Is(err, bare.ErrTooManyStores) != refused || !refused && err != nil {
+			t.Errorf("with a store in %d steps: %v", steps, err)
+		}
+		if !strings.Contains(next.Describe(), "do not bound the guest") {
+			t.Errorf("the council reads:\n%s", next.Describe())
 		}
 	}
 	if err := guesttest.Pace(guest.ELF(), chain.Call{Allowance: 1 << 20, Argument: guest.CostliestCall}); err != nil {
@@ -142,7 +145,7 @@ func TestAGuestThatWouldOutlastAValidatorsClockFailsItsTrial(t *testing.T) {
 	}
 }
 
-// Told which call to make, the trial counts too many stores. Founding and amending are not told.
+// Told which call to make, the trial counts too many stores. Amending is not told.
 func TestAGuestThatStoresWidelyOnlyForOneArgumentIsRefused(t *testing.T) { // bug 1482
 	elf := edited(t, "return on_call(call);", `if (m->amount == 77) for (uint64_t n = (m->allowance - CALL_STEPS) / 8, x = m->seed; n > 0; n--) {
 		x = x * 6364136223846793005 + 1; scratch[x >> 42] = x; } return on_call(call);`)
@@ -150,20 +153,20 @@ func TestAGuestThatStoresWidelyOnlyForOneArgumentIsRefused(t *testing.T) { // bu
 		t.Fatalf("the guest's stores are within a validator's allowance: %v", err)
 	}
 	bounded := params.ForAnyGuest(chain.Reference(), params.UsualHardware())
-	for c, want := range map[chain.Constants]error{chain.Reference(): params.ErrSlowGuest, chain.ReferenceContinuous(): params.ErrSlowGuest, bounded: nil} {
-		for how, err := range install(t, c, elf, false) {
-			if !errors.Is(err, want) {
-				t.Errorf("%s with %+v: got %v, want %v", how, c, err, want)
-			}
+	boundedAndNew := bounded
+	boundedAndNew.Rules = chain.KernelRules
+	for c, want := range map[chain.Constants]error{
+		chain.Reference(): params.ErrSlowGuest, chain.ReferenceContinuousOf(chain.ProgressRules): params.ErrSlowGuest, bounded: nil,
+		chain.ReferenceContinuousOf(chain.KernelRules): params.ErrRawGuest, boundedAndNew: params.ErrRawGuest,
+	} {
+		if err := install(t, stored(t, c, guest.ELF()), elf).CheckPace(); !errors.Is(err, want) {
+			t.Errorf("with %+v: got %v, want %v", c, err, want)
 		}
 	}
 }
 
 func TestNoAmendmentTakesAwayAGuestsBoundUnnoticed(t *testing.T) {
-	g, err := found(t, params.ForAnyGuest(chain.Reference(), params.UsualHardware()), swap, false)
-	if err != nil {
-		t.Fatal(err)
-	}
+	g := stored(t, params.ForAnyGuest(chain.Reference(), params.UsualHardware()), swap)
 	for name, c := range map[string]struct {
 		change func(*chain.Constants)
 		want   error
@@ -175,10 +178,10 @@ func TestNoAmendmentTakesAwayAGuestsBoundUnnoticed(t *testing.T) {
 	} {
 		p := council.Proposal{Genesis: g, Serial: 1, Terms: new(*g.Terms())}
 		c.change(&p.Terms.Constants)
-		if err := errors.Join(p.Check(), p.CheckPace(true)); err != nil {
-			t.Errorf("%s, for a timed guest: %v", name, err)
+		if err := p.Check(); err != nil {
+			t.Errorf("%s: the ledger would say %v", name, err)
 		}
-		if err := p.CheckPace(false); !errors.Is(err, c.want) || strings.Contains(p.Describe(), "do not bound the guest") != (c.want != nil) {
+		if err := p.CheckPace(); !errors.Is(err, c.want) || strings.Contains(p.Describe(), "do not bound the guest") != (c.want != nil) {
 			t.Errorf("%s: got %v, and the council reads:\n%s", name, err, p.Describe())
 		}
 	}
@@ -187,14 +190,11 @@ func TestNoAmendmentTakesAwayAGuestsBoundUnnoticed(t *testing.T) {
 // Three replicas serve a state more slowly than five, so init gave their chain a longer budget.
 func TestAnAmendmentKeepsTheBoundThatFewerReplicasNeed(t *testing.T) { // bug 1843
 	three := params.UsualHardware().With(3)
-	g, err := found(t, params.ForAnyGuest(chain.Reference(), three), swap, false)
-	if err != nil {
-		t.Fatal(err)
-	}
+	g := stored(t, params.ForAnyGuest(chain.Reference(), three), swap)
 	for replicas, want := range map[int]error{3: params.ErrSlowGuest, 5: nil} {
 		p := council.Proposal{Genesis: g, Serial: 1, Terms: new(*g.Terms()), Replicas: replicas}
 		p.Terms.Constants = params.ForAnyGuest(chain.Reference(), params.UsualHardware())
-		if err := p.CheckPace(false); !errors.Is(err, want) {
+		if err := p.CheckPace(); !errors.Is(err, want) {
 			t.Errorf("with %d replicas, a budget of %d in place of %d gave %v", replicas, p.Terms.Constants.AbsenceBudget, g.Constants.AbsenceBudget, err)
 		}
 	}
@@ -216,7 +216,8 @@ func TestAGuestThatTakesDataForACallFailsItsTrial(t *testing.T) { // bug 2101
 	if err := errors.Join(err, bare.TryGuestFor(chain.Reference(), elf, false)); err != nil {
 		t.Fatalf("with no data in calls: %v", err)
 	}
-	if _, err := found(t, chain.ReferenceContinuous(), elf, true); !errors.Is(err, bare.ErrObeysData) {
+	plan := setup.Plan{Name: "pay", Constants: chain.ReferenceContinuous(), Guest: elf, CallData: new(true)}
+	if _, _, err := setup.Init(t.TempDir(), plan, setup.Layout{Replicas: []string{"127.0.0.1:7401"}}); !errors.Is(err, bare.ErrObeysData) {
 		t.Errorf("founding says %v", err)
 	}
 }

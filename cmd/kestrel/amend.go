@@ -153,7 +153,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if err := p.Check(); err != nil {
 			return err
 		}
-		return cmp.Or(p.CheckPace(c.TimedGuest), p.CheckBudget(), c.checkBalances(ctx, ledger, p))
+		return cmp.Or(p.CheckPace(), p.CheckBudget(), c.checkBalances(ctx, ledger, p))
 	})
 }
 
@@ -211,15 +211,19 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 		}
 	}
 	typed, old := chainFlags{Constants: c.Constants, Set: c.Set}, t.Constants
+	preset := c.Preset
+	if c.Kernel && !old.Continuous() {
+		preset = chain.Continuous
+	}
+	if preset == chain.Continuous {
+		t.Constants.Rules = max(t.Constants.Rules, chain.DefaultRules)
+	}
 	if err := typed.override(&t.Constants); err != nil {
 		return err
 	}
 	// The preset follows from what was typed, and does not change any of that, even a 0.
-	preset, fuel := c.Preset, t.Constants.BlockFuel
-	if c.Kernel && !t.Constants.Continuous() {
-		preset = chain.Continuous
-	}
-	t.Constants = preset.Fill(t.Constants)
+	fuel := t.Constants.BlockFuel
+	t.Constants = preset.Fill(t.Constants).FitWindow()
 	if !old.Voting() {
 		t.Constants = t.Constants.WithVotes()
 	}

@@ -86,6 +86,7 @@ func TestAContinuousChainChangesItsGuestAndPaysADefenderWhileUsersWithdraw(t *te
 	needs.Time(t)
 	term := startChainWith(t, func(p *setup.Plan) {
 		p.Constants.UnbondBlocks = 10
+		p.Constants.Rules = chain.DefaultRules
 		p.Constants = chain.Continuous.Fill(p.Constants)
 	})
 	term.env = append(term.env, "R="+term.chain.Replicas[0].API)

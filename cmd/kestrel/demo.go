@@ -26,7 +26,7 @@ half a minute; at full size the window is ten minutes and a history 2^32 steps.
 `
 
 func (c *demoCmd) Run(ctx context.Context) error {
-	s, err := scenario.Parse(scenarios.Demo)
+	s, err := scenario.ParseFor(scenarios.Demo, scenario.Guest{Given: c.Guest != nil})
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func (c *demoCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprint(c.narration(), demoPreface)
-	report, err := drill.Run(ctx, s, c.elf(), dir, drill.NewNarrator(c.narration(), 3*time.Second))
+	report, err := drill.Run(ctx, s, c.elfFor(s.Chain), dir, drill.NewNarrator(c.narration(), 3*time.Second))
 	if err != nil || report.OK {
 		defer os.RemoveAll(dir)
 	}

@@ -107,7 +107,7 @@ func TestADevnetHasTheKernelUnlessItsFlagsAskForWhatTheKernelCannotDo(t *testing
 func TestTheKernelDoesNotTakeOverMoneyThatAnEarlierGuestMade(t *testing.T) {
 	faulty := guesttest.Faulty(t, abi.RefundContract)
 	term := startChainWith(t, func(p *setup.Plan) {
-		p.Constants.TraceBits, p.Constants.UnbondBlocks = 22, 10
+		p.Constants.TraceBits, p.Constants.UnbondBlocks, p.Constants.Rules = 22, 10, chain.DefaultRules
 		p.Constants, p.Guest = chain.Continuous.Fill(p.Constants), faulty
 	})
 	const enact = `kestrel amend sign $f --key authority.key; kestrel amend announce $f --wait; kestrel withdraw 1 --anew --wait`

@@ -93,22 +93,14 @@ func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {
 	return cluster.Open(c.Dir)
 }
 
-// planNew gives a devnet the kernel, unless a flag names another guest, or constants that the kernel cannot have.
+// planNew gives the kernel a longer history than any other guest.
 func (c *devnetCmd) planNew() (setup.Plan, error) {
-	flags, byDefault := c.chainFlags, c.Kernel == nil && c.Guest == nil && c.Scenario == "" && c.Preset != chain.Hourly
-	var unsuited error
-	if byDefault || c.Kernel != nil && *c.Kernel {
-		flags.Kernel = new(true)
-		plan, err := flags.plan("devnet", cluster.KernelDevnetConstants(), chain.DefaultPreset)
-		if unsuited = err; err == nil || !byDefault {
-			return plan, err
-		}
+	base := c.withEditionThatFits(cluster.DevnetConstants())
+	flags := c.withDefaultGuest(cluster.WithRoomForTheKernel(base))
+	if flags.Kernel != nil && *flags.Kernel {
+		base = cluster.WithRoomForTheKernel(base)
 	}
-	plan, err := c.plan("devnet", cluster.DevnetConstants(), chain.DefaultPreset)
-	if err == nil && unsuited != nil {
-		fmt.Fprintf(os.Stderr, "This devnet has the built-in guest, and takes no applications, because its constants do not suit the kernel: %v.\n", unsuited)
-	}
-	return plan, err
+	return flags.plan("devnet", base, chain.DefaultPreset)
 }
 
 // checkFlags refuses the flags that ask for another devnet than the one in the directory. The command that made it passes.

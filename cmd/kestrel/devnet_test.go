@@ -38,7 +38,7 @@ func TestADevnetSeatsNoSilentAttackersUnlessAsked(t *testing.T) { // bug 1800
 func TestParamsKeepsAZeroThatWasTyped(t *testing.T) { // bug 1800
 	term := offline(t)
 	term.fail("$kestrel params --dormant-ticks 0", "dormant_ticks is 0")
-	if term.run("$kestrel params --json --pipeline-ticks 0") == term.run("$kestrel params --json") {
+	if term.run("$kestrel params --json --rules 4 --pipeline-ticks 0") == term.run("$kestrel params --json --rules 4") {
 		t.Error("--pipeline-ticks 0 changed nothing")
 	}
 }

@@ -22,7 +22,7 @@ type drillCmd struct {
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {
-	s, err := scenario.ReadFile(c.File, c.Apps...)
+	s, err := scenario.Read(c.File, scenario.Guest{Given: c.Guest != nil, Apps: c.Apps})
 	if err != nil {
 		return err
 	}

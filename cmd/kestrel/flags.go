@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -80,11 +81,16 @@ func (f guestFlag) elf() []byte {
 	return f.Guest
 }
 
-// timedGuestFlag lets a custom guest have a full history and continuous settlement, which is over 100 times the steps in an hour.
-// It is off by default because a slow guest can then let a lie win. Turn it on once you have timed the guest's
-// costliest calls. See journal/bugs/bug-1482-a-guest-that-outlasts-the-clocks.md.
+// timedGuestFlag only refuses --timed-guest, with the reason why it has gone.
 type timedGuestFlag struct {
-	TimedGuest bool `env:"-" help:"State that no call makes the guest too slow to defend, as docs/raw-guests.md has you check. Without it, any chain but a trial needs constants that bound every guest."`
+	TimedGuest timedGuest `env:"-" hidden:""`
+}
+
+type timedGuest bool
+
+func (timedGuest) AfterApply() error {
+	return errors.New("--timed-guest has gone, since a wrong timing let a lie win. Write an application for the kernel, as docs/applications.md says. " +
+		"A chain that was given this flag before takes its guest's next version without it")
 }
 
 // callDataFlag states what no trial of a guest can show. It has no default: data lets anyone rob a guest that takes it for a call, and

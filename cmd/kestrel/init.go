@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -111,18 +112,17 @@ func (c *initCmd) Run(context.Context) error {
 		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Beacons: c.Beacons, WithoutUplink: len(c.Without) > 0,
 		Validators: c.Validators, WithTwins: true, Twins: c.Twins, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
 	}
-	bounded := params.IsCustom(c.elf()) && !c.TimedGuest && !layout.IsTrial(c.Trial) && c.Scenario == ""
-	plan, err := c.planFor(layout, bounded)
+	plan, err := c.planFor(layout)
 	if err != nil {
 		return err
 	}
-	if !bounded && c.needsBudget(layout, plan) {
-		if err := params.CheckAbsence(plan.Constants, layout.Hardware(), params.IsCustom(plan.Guest)); err != nil {
-			return fmt.Errorf("no chain was founded: %w. For play money, add --trial", err)
-		}
-	}
 	if rules := plan.Constants.Rules; rules < chain.DefaultRules && c.Scenario == "" && !layout.IsTrial(c.Trial) {
 		return fmt.Errorf("no chain was founded: rules %d have faults that rules %d mend, so leave rules unset. For play money, add --trial", rules, chain.DefaultRules)
+	}
+	if c.needsBudget(layout, plan) {
+		if err := params.CheckAbsence(plan.Constants, layout.Hardware(), false); err != nil {
+			return fmt.Errorf("no chain was founded: %w. For play money, add --trial", err)
+		}
 	}
 	g, written, err := setup.Init(c.Dir, plan, layout)
 	if err != nil {
@@ -138,6 +138,9 @@ func (c *initCmd) Run(context.Context) error {
 	if len(written.Twins) > 0 {
 		fmt.Println("\nEach twin has the seat and the key of the validator with its number. Run the two at different sites, and either can fail.")
 	}
+	if layout.IsRehearsal() {
+		fmt.Print("\nThe beacons are on loopback too, so this is a rehearsal. They must echo, but can show no flood of an uplink.\n")
+	}
 	c.explainStart(g.Trial, written.Replicas)
 	b := plan.Constants.Bounds()
 	wait := fmt.Sprintf("%d blocks of its epoch's close", plan.Constants.Window+b.DisputeBound)
@@ -145,11 +148,6 @@ func (c *initCmd) Run(context.Context) error {
 		wait = fmt.Sprintf("%d blocks of its request", b.RequestBound)
 	}
 	fmt.Printf("With links of a gigabit, a withdrawal is paid within %s. kestrel params shows the arithmetic, and what else it assumes.\n", wait)
-	if bounded {
-		fmt.Printf("\nSo that no guest can outlast a validator, an epoch has only %d steps, which is %d withdrawals, and the window is %d ticks.\n"+
-			"No amendment can add steps. For a full history, and payouts in seconds, time the guest and run init again with --timed-guest.\n",
-			plan.Constants.EpochSteps(), plan.Constants.EpochMessages(), plan.Constants.Window)
-	}
 	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", g.ID(), strings.Join(setup.URLs(written.Replicas), ","))
 	if ca := c.caFile(); exists(ca) {
@@ -165,30 +163,25 @@ func (c *initCmd) Run(context.Context) error {
 	return nil
 }
 
-// planFor gives a real chain clocks in which a validator can recover, and one that is to be bounded the constants for any guest. It changes none that were typed.
-func (c *initCmd) planFor(l setup.Layout, bounded bool) (setup.Plan, error) {
-	preset := chain.DefaultPreset
-	if bounded {
-		preset = chain.Hourly
+// planFor gives a real chain clocks in which a validator can recover. It changes none that were typed.
+func (c *initCmd) planFor(l setup.Layout) (setup.Plan, error) {
+	base := cmp.Or(c.Preset, chain.DefaultPreset).Base()
+	if l.IsTrial(c.Trial) {
+		base = c.withEditionThatFits(base)
 	}
-	base := cmp.Or(c.Preset, preset).Base()
-	plan, err := c.plan("kestrel", base, preset)
+	flags := c.withDefaultGuest(base)
+	plan, err := flags.plan("kestrel", base, chain.DefaultPreset)
 	// A longer window lets more epochs go unrecorded, which lengthens the recovery a little in turn.
-	for err == nil && !bounded && c.needsBudget(l, plan) && plan.Constants.AbsenceBudget == base.AbsenceBudget {
-		more := params.AbsenceLacking(plan.Constants, l.Hardware(), params.IsCustom(plan.Guest))
+	for err == nil && c.needsBudget(l, plan) && plan.Constants.AbsenceBudget == base.AbsenceBudget {
+		more := params.AbsenceLacking(plan.Constants, l.Hardware(), false)
 		if more == 0 {
 			break
 		}
 		base.AbsenceBudget, base.Window = base.AbsenceBudget+more, base.Window+more
-		plan, err = c.plan("kestrel", base, preset)
+		plan, err = flags.plan("kestrel", base, chain.DefaultPreset)
 	}
-	plan.Trial, plan.TimedGuest = c.Trial, c.TimedGuest
+	plan.Trial = c.Trial
 	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
-	if err != nil || !bounded {
-		return plan, err
-	}
-	plan.Constants = params.ForAnyGuest(plan.Constants, l.Hardware())
-	err = c.override(&plan.Constants)
 	return plan, err
 }
 
@@ -255,10 +248,7 @@ type chainFlags struct {
 	guestFlag
 	callDataFlag
 
-	// Kernel lets anyone deploy an application that can hurt only its callers, with 200 swaps a second where a bounded guest has 2.
-	// It is off by default in init, because the kernel is new, and has not yet been attacked as the built-in guest has.
-	// Turn it on for any chain that is to have applications. See journal/kernel-on-the-ledger.md.
-	Kernel *bool `negatable:"" env:"-" help:"Have the kernel as the guest, with rules 5, so that anyone can deploy applications. It is a devnet's default, and not yet init's."`
+	Kernel *bool `negatable:"" env:"-" help:"Have the kernel as the guest, so that anyone can deploy applications. That is the default wherever the constants allow it."`
 
 	// These give a chain the users and liars that kestrel load and kestrel attack play. They are off by default because anyone can
 	// work out those keys, so use them only for tests. No gain was measured. There is a run with Seed, Accounts and Dishonest in
@@ -269,40 +259,72 @@ type chainFlags struct {
 	Dishonest int    `group:"For tests; anyone can work out these keys:" help:"Seats for attackers."`
 }
 
+// withEditionThatFits lets a trial have constants that leave no room for votes, such as a window that barely outlasts the budgets.
+func (f chainFlags) withEditionThatFits(base chain.Constants) chain.Constants {
+	older := base
+	older.Rules = chain.ProgressRules
+	_, unsuited := f.constants(base, chain.DefaultPreset)
+	if _, err := f.constants(older, chain.DefaultPreset); unsuited == nil || err != nil || f.Scenario != "" {
+		return base
+	}
+	fmt.Fprintf(os.Stderr, "This trial has rules %d, with no votes and no applications, because its constants do not suit rules %d: %v.\n", older.Rules, base.Rules, unsuited)
+	return older
+}
+
+// withDefaultGuest decides for the kernel, unless a flag names another guest, or constants that the kernel cannot have.
+func (f chainFlags) withDefaultGuest(base chain.Constants) chainFlags {
+	plain, err := f.constants(base, chain.DefaultPreset)
+	if err != nil || f.Kernel != nil || f.Guest != nil || f.Scenario != "" || !plain.Has(chain.Applications) || !plain.Continuous() {
+		return f
+	}
+	withKernel := f
+	withKernel.Kernel = new(true)
+	if _, err := withKernel.constants(base, chain.DefaultPreset); err != nil {
+		fmt.Fprintf(os.Stderr, "This chain has the built-in guest, and takes no applications, because its constants do not suit the kernel: %v.\n", err)
+		return f
+	}
+	return withKernel
+}
+
+// constants applies the flags to those that hold otherwise. A preset fills in what follows from them, and changes nothing that was typed, even a 0.
+func (f chainFlags) constants(c chain.Constants, preset chain.Preset) (chain.Constants, error) {
+	voted := c.Voting()
+	if err := f.override(&c); err != nil {
+		return c, err
+	}
+	if preset != "" {
+		c.MoveLifetime = c.UsualLifetime()
+	} else if !voted {
+		c = c.WithVotes()
+	}
+	c = cmp.Or(f.Preset, preset).Fill(c)
+	if f.Kernel != nil && *f.Kernel {
+		c = c.WithKernel()
+	}
+	if err := f.override(&c); err != nil {
+		return c, err
+	}
+	return c, c.Validate()
+}
+
 // plan takes the name, the constants and the preset that hold unless the flags say otherwise.
 func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Preset) (setup.Plan, error) {
 	p := setup.Plan{
 		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), CallData: f.CallData, Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
-	if preset != "" {
-		p.Constants.Rules = chain.DefaultRules
+	if f.Kernel != nil && *f.Kernel && f.Guest != nil {
+		return p, errors.New("--kernel and --guest each name the guest; give one, and deploy applications on the kernel with kestrel app deploy")
 	}
 	users, attackers := f.Accounts, attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest}
 	if f.Scenario != "" {
-		s, err := scenario.ReadFile(f.Scenario)
+		s, err := scenario.Read(f.Scenario, scenario.Guest{Given: f.Guest != nil || f.Kernel != nil && !*f.Kernel})
 		if err != nil {
 			return p, err
 		}
 		p.Constants, preset, users, attackers = s.Chain, "", s.Accounts, s.AttackPlan()
 	}
-	if err := f.override(&p.Constants); err != nil {
-		return p, err
-	}
-	// The preset follows from what was typed, and does not change any of that, even a 0.
-	p.Constants = cmp.Or(f.Preset, preset).Fill(p.Constants)
-	if preset != "" {
-		p.Constants.MoveLifetime = p.Constants.UsualLifetime()
-	}
-	if f.Kernel != nil && *f.Kernel {
-		if f.Guest != nil {
-			return p, errors.New("--kernel and --guest each name the guest; give one, and deploy applications on the kernel with kestrel app deploy")
-		}
-		p.Constants = p.Constants.WithKernel()
-	}
-	if err := f.override(&p.Constants); err != nil {
-		return p, err
-	}
-	if err := p.Constants.Validate(); err != nil {
+	var err error
+	if p.Constants, err = f.constants(p.Constants, preset); err != nil {
 		return p, err
 	}
 	p.Guest = f.elfFor(p.Constants)

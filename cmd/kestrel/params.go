@@ -17,7 +17,7 @@ import (
 
 type paramsCmd struct {
 	presetFlag
-	Kernel    bool              `help:"Take the guest to be the kernel, which lowers block_steps to 2^24 and adds its heap to a validator's recovery."`
+	Kernel    *bool             `negatable:"" help:"Take the guest to be the kernel, which lowers block_steps to 2^24 and adds its heap to a validator's recovery. The default is as for kestrel init."`
 	Constants constantFlags     `embed:"" group:"Constants"`
 	Economy   params.Economy    `embed:"" group:"Economic inputs"`
 	Hardware  params.Hardware   `embed:"" group:"Hardware"`
@@ -53,22 +53,25 @@ type constantFlags struct {
 	UnbondBlocks uint64 `default:"302400" help:"Blocks for which money waits when it leaves a seat."`
 	MoveLifetime uint64 `help:"How many blocks ahead an expiry may lie. By default, that follows from the size of a block."`
 
-	DormantTicks  uint64 `help:"Silent ticks after which no agreement waits for a seat. By default, this and the next four follow from the preset."`
+	DormantTicks  uint64 `help:"Ticks of absence after which a defender gets no stipend. By default, this and the next four follow from the preset."`
 	CloseBlocks   uint64 `help:"Blocks after which an epoch is due, if none is pending."`
 	CarrySteps    uint64 `help:"Unused steps that calls may save up."`
 	RecordEpochs  uint64 `help:"Epochs after which a state is recorded."`
 	PipelineTicks uint64 `help:"Ticks between closes, while epochs are pending."`
 	LapseTicks    uint64 `kong:"-"`
-	BlockFuel     uint64 `help:"With --kernel, the steps that each block gives back to calls. By default, as many as the history allows, up to 2^22."`
+	BlockFuel     uint64 `help:"Under the kernel, the steps that each block gives back to calls. By default, as many as the history allows, up to 2^22."`
 	VoteTicks     uint64 `help:"Ticks that a seat has for its vote on an epoch. By default 30, or the most that the window allows."`
-	Rules         uint64 `kong:"-"`
+	Rules         uint64 `help:"The edition, from 1 up. By default, that of a new chain."`
 }
 
 func (c *paramsCmd) constants() chain.Constants {
 	preset, typed := cmp.Or(c.Preset, chain.DefaultPreset), chain.Constants(c.Constants)
 	typed.BlockMoves = cmp.Or(typed.BlockMoves, preset.Base().BlockMoves)
 	typed.MoveLifetime = cmp.Or(typed.MoveLifetime, typed.UsualLifetime())
-	if typed = preset.Fill(typed); c.Kernel || typed.Kernel() {
+	typed.Rules = cmp.Or(typed.Rules, chain.DefaultRules)
+	typed = preset.Fill(typed)
+	suits := typed.Has(chain.Applications) && typed.WithKernel().Validate() == nil
+	if *cmp.Or(c.Kernel, &suits) || typed.Kernel() {
 		return typed.WithKernel()
 	}
 	return typed

@@ -25,6 +25,7 @@ func (justClaimed) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitR
 
 func TestAnUnbondResignsIfTheSeatClaimsJustAfterItLooked(t *testing.T) { // bug 2603
 	term := startChainWith(t, func(p *setup.Plan) {
+		p.Constants.Rules = chain.DefaultRules
 		p.Constants = chain.Continuous.Fill(p.Constants)
 	})
 	_, refuse := api.NewLedgerHandler(justClaimed{})

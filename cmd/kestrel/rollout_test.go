@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/samples"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -108,14 +110,14 @@ func foundWith(t *testing.T, program string, preset chain.Preset) *rollout {
 
 // keepWithdrawing has another user withdraw again and again, until the function that it returns is called.
 // The money is the treasury's, so expectAllPaid accounts for it.
-func (r *rollout) keepWithdrawing() (stop func()) {
-	to := r.run(`to=$(kestrel key new payee.key); kestrel pay $to 1 >/dev/null; echo $to`)
+func (r *rollout) keepWithdrawing(name string) (stop func()) {
+	to := r.run(`to=$(kestrel key new ` + name + `.key); kestrel pay $to 1 >/dev/null; echo $to`)
 	ctx, cancel := context.WithCancel(r.ctx)
 	var user sync.WaitGroup
 	var saved []string
 	user.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-			id, said, err := r.try(fmt.Sprintf("kestrel withdraw 1 --to %s --reference load-%d --orders-dir load --json | jq -r .id", to, len(saved)))
+			id, said, err := r.try(fmt.Sprintf("kestrel withdraw 1 --to %s --reference %s-%d --orders-dir load --json | jq -r .id", to, name, len(saved)))
 			if err != nil {
 				r.t.Errorf("a withdrawal failed during the upgrade: %v\n%s", err, said)
 				return
@@ -132,6 +134,39 @@ func (r *rollout) keepWithdrawing() (stop func()) {
 	}
 }
 
+// moveToEdition5 follows the runbook's page of that name, while another user withdraws. A continuous chain gets the kernel.
+func (r *rollout) moveToEdition5(preset chain.Preset) {
+	flags := "--set rules=5"
+	if preset == chain.Continuous {
+		r.fail("kestrel amend propose a.json --kernel", "window must be at least")
+		flags = "--kernel --set window=80"
+	}
+	stop := r.keepWithdrawing("amending")
+	r.run("kestrel amend propose a.json " + flags)
+	r.run("kestrel amend show a.json", "rules goes from 4 to 5")
+	r.run("kestrel amend sign a.json --key authority.key; kestrel amend announce a.json")
+	r.run(`until [ "$(kestrel status --json | jq -r .constants.rules)" = 5 ]; do sleep 0.1; done`)
+	stop()
+	if preset == chain.Continuous {
+		must(r.t, os.WriteFile(filepath.Join(r.dir, "loop.app"), samples.Loop(), 0o600))
+		r.fail(`kestrel call --app "$(kestrel app deploy loop.app --json | jq -r .id)" --allowance 5000 --limit 1.00`, "fuel")
+		r.run("kestrel status --json | jq -e '.constants.vote_ticks | tonumber > 0'")
+	}
+}
+
+func TestUpgradeKeepsTheLastReleasesScenariosLoading(t *testing.T) {
+	needs.Time(t)
+	files, _ := filepath.Glob(filepath.Join(needs.Source(t, needs.LastRelease), "scenarios", "*.toml"))
+	if len(files) < 70 {
+		t.Fatalf("found only %v", files)
+	}
+	for _, file := range files {
+		if _, err := scenario.ReadFile(file); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition(t *testing.T) {
 	needs.Time(t)
 	needs.RealClock(t)
@@ -144,7 +179,7 @@ func TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition(t *test
 			r := foundWith(t, last, preset)
 			r.expectAllPaid()
 
-			stop := r.keepWithdrawing()
+			stop := r.keepWithdrawing("load")
 			r.oneAtATime(present)
 			for _, d := range slices.Concat(r.chain.Validators, r.chain.Watchers, r.chain.Providers) {
 				must(t, d.Stop())
@@ -156,14 +191,10 @@ func TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition(t *test
 			// From here on the commands are today's too, with the orders that the last release left.
 			must(t, os.Symlink(present, filepath.Join(r.dir, "kestrel")))
 			r.env = append(r.env, "PATH="+r.dir+string(os.PathListSeparator)+os.Getenv("PATH"))
-			r.run(`kestrel withdraw 1 --to $(kestrel key show payee.key) --reference load-0 --orders-dir load`) // It must pay nothing.
+			r.run(`kestrel withdraw 1 --to $(kestrel key show load.key) --reference load-0 --orders-dir load`) // It must pay nothing.
 			r.expectAllPaid()
 
-			r.run(fmt.Sprintf(`kestrel amend propose a.json --set rules=%d
-				kestrel amend sign a.json --key authority.key
-				kestrel amend announce a.json --wait`, chain.KnownRules))
-			r.withdraw() // This closes the last epoch of the old edition.
-			r.run(fmt.Sprintf(`until [ "$(kestrel status --json | jq -r .constants.rules)" = %d ]; do sleep 0.1; done`, chain.KnownRules))
+			r.moveToEdition5(preset)
 			r.expectAllPaid()
 			must(t, r.chain.AwaitReady(r.ctx, r.chain.Daemons()))
 		})

@@ -45,8 +45,21 @@ type stream struct {
 	ends   []*machine.State
 }
 
+// newDefaultStream has the edition of a new chain, with the shortest window that its votes allow.
+func newDefaultStream(t *testing.T, changes ...func(*chain.Constants)) *stream {
+	s := newStream(t, slices.Insert(changes, 0, func(c *chain.Constants) {
+		c.Rules, c.Window, c.DormantTicks = chain.DefaultRules, 26, 26
+		*c = c.WithVotes()
+	})...)
+	if s.genesis.Constants.Voting() {
+		s.votes = func(int) chain.Vote { return s.trueVote() }
+	}
+	return s
+}
+
+// newStream has edition 4, whose seats sign agreements, unless a change names another.
 func newStream(t *testing.T, changes ...func(*chain.Constants)) *stream {
-	c := chain.ReferenceContinuous()
+	c := chain.ReferenceContinuousOf(chain.ProgressRules)
 	c.Bond, c.MoveFee, c.CensorshipBudget, c.AbsenceBudget = 10, 0, 1, 1
 	c.Window, c.DormantTicks, c.PipelineTicks = 16, 16, 4
 	for _, change := range changes {
@@ -65,7 +78,7 @@ func newStream(t *testing.T, changes ...func(*chain.Constants)) *stream {
 	g.Start, g.Program = start.Root(), program
 
 	d := &duel{cluster: newCluster(t, g, certify(t, g, 5)), start: start}
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 	t.Cleanup(cancel)
 	d.ctx, d.net = ctx, simulated(d.network)
 	for _, m := range d.members {
@@ -243,7 +256,7 @@ func TestOnlyASeatThatNoReplicaHearsGoesDormant(t *testing.T) {
 // The liar claims first in every epoch, with a false history that has the true end. So the true games' ids are not their epochs.
 func TestBesideAHoldoutOneBondWinsEveryPendingEpochInItsOwnWindow(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newStream(t)
+		s := newDefaultStream(t)
 		c := s.genesis.Constants
 		s.connect(1)
 		var lies []strategy.History
@@ -266,7 +279,7 @@ func TestBesideAHoldoutOneBondWinsEveryPendingEpochInItsOwnWindow(t *testing.T) 
 			liar.Back(backing)
 		}
 		time.Sleep(3 * time.Second)
-		blocks := s.run(40)
+		blocks := s.run(int(c.Window) + 24)
 		s.requirePaid(4, c.PipelineTicks+c.Window+c.Bounds().StallTicks)
 		refuted := heightsOf(blocks, func(p chain.Prove) bool { return p.Node.Epoch != chain.EpochOf(p.Node.Epoch) })
 		if len(refuted) < 3 || blocks[len(blocks)-1].Outcome.Burnt < 4*c.Bond {

@@ -9,7 +9,7 @@ import (
 
 func TestATallyFollowsTheTrueEndsThroughThePendingEpochs(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newStream(t)
+		s := newDefaultStream(t)
 		s.connect(1)
 		s.run(16)
 		var ends []chain.StateRoot
@@ -40,7 +40,7 @@ func TestATallyFollowsTheTrueEndsThroughThePendingEpochs(t *testing.T) {
 
 func TestAForecastNamesTheSeatThatHoldsOutAndIsRightWithOrWithoutIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newStream(t)
+		s := newDefaultStream(t)
 		s.connect(streamSeats)
 		ledger := s.dial(s.followers[0])
 		foretell := func(awaited ...string) {

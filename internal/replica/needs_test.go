@@ -8,7 +8,7 @@ import (
 
 func TestTheDisksAreGuardedByTheAmendedConstants(t *testing.T) { // bug 2648
 	simulateCase(t, "one more seat", func(t *testing.T) {
-		s := newStream(t, func(c *chain.Constants) { c.UnbondBlocks = 20 })
+		s := newDefaultStream(t, func(c *chain.Constants) { c.UnbondBlocks = 20 })
 		before := s.metric(s.leader, "disk_needed_bytes")
 		s.amend(nil)
 		s.runUntil(func(b *chain.Block) bool { return b.Outcome.Amended.InForce.Since > 0 })

@@ -25,7 +25,7 @@ func TestANoticeDoesNotRunWhileFullDisksRefuseEveryWithdrawal(t *testing.T) { //
 	} {
 		simulateCase(t, name, func(t *testing.T) {
 			const notice = 20
-			s := newStream(t, func(c *chain.Constants) { c.UnbondBlocks, c.MoveLifetime = notice, 10*notice })
+			s := newDefaultStream(t, func(c *chain.Constants) { c.UnbondBlocks, c.MoveLifetime = notice, 10*notice })
 			fill(s)
 			time.Sleep(5 * time.Second)
 			s.amend(nil)

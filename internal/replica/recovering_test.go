@@ -37,10 +37,14 @@ func (s *stream) runUntil(done func(*chain.Block) bool) {
 	}
 }
 
+// honestSigned lists the blocks that have the honest seat's signature.
 func honestSigned(blocks []*chain.Block) []uint64 {
-	return heightsOf(blocks, func(m chain.Agreement) bool {
-		return slices.ContainsFunc(m.Signers, func(s chain.Signer) bool { return s.Seat == 0 })
-	})
+	has := func(signers []chain.Signer) bool {
+		return slices.ContainsFunc(signers, func(s chain.Signer) bool { return s.Seat == 0 })
+	}
+	return slices.Concat(
+		heightsOf(blocks, func(m chain.Agreement) bool { return has(m.Signers) }),
+		heightsOf(blocks, func(m chain.Tally) bool { return has(m.Signers) }))
 }
 
 // watchedDisk calls a function before each read of one file.
@@ -62,7 +66,7 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 	needs.Time(t)
 	for name, behind := range map[string]bool{"the first record": false, "its one replica is behind": true} {
 		simulateCase(t, name, func(t *testing.T) {
-			s := newStream(t, func(c *chain.Constants) { c.RecordEpochs = 20 })
+			s := newDefaultStream(t, func(c *chain.Constants) { c.RecordEpochs = 44 })
 			s.validatorOf(1, "liars", cache.Dir(t.TempDir()))
 			reached, base, state := s.members, uint64(0), s.start
 			if behind {
@@ -122,7 +126,7 @@ func (s *stream) amend(program []byte) (ids []parts.ID) {
 func TestAReplicaThatIsBehindSuppliesAmendedTerms(t *testing.T) {
 	for name, program := range map[string][]byte{"a constant": nil, "a guest": guest.ELF()} {
 		simulateCase(t, name, func(t *testing.T) {
-			s := newStream(t, func(c *chain.Constants) { c.UnbondBlocks = 2 })
+			s := newDefaultStream(t, func(c *chain.Constants) { c.UnbondBlocks = 2 })
 			s.trusting = program != nil
 			reached := s.followers[0]
 			s.link("seat", severed, s.allBut(reached)...)
@@ -152,7 +156,7 @@ func TestAReplicaThatIsBehindSuppliesAmendedTerms(t *testing.T) {
 // Bug 1053. A validator reads them to warn that it is too old for them.
 func TestAReplicaThatIsBehindSuppliesAnnouncedTerms(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newStream(t)
+		s := newDefaultStream(t)
 		behind := s.followers[0]
 		source := s.dial(behind).Parts()[0]
 		behind.hung.Lock()

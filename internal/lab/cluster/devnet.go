@@ -13,13 +13,12 @@ func DevnetConstants() chain.Constants {
 	c := chain.Reference()
 	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(250*time.Millisecond), 20, 24
 	c.Window, c.CensorshipBudget, c.AbsenceBudget = 100, 10, 35
-	c.UnbondBlocks = 40
+	c.UnbondBlocks, c.Rules = 40, chain.KnownRules
 	return c
 }
 
-// KernelDevnetConstants have a longer history, since two windows of calls must fit in one. It gives a devnet about 230 swaps a second.
-func KernelDevnetConstants() chain.Constants {
-	c := DevnetConstants()
+// WithRoomForTheKernel gives DevnetConstants a longer history, since two windows of calls must fit in one. It gives a devnet about 230 swaps a second.
+func WithRoomForTheKernel(c chain.Constants) chain.Constants {
 	c.TraceBits, c.BlockMoves = 28, 4096 // The largest image takes 2,732 slots.
 	return c
 }

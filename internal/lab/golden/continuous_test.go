@@ -99,7 +99,7 @@ func (r *running) proposeAsNextVersion(stored string) (file string) {
 	must(r.t, err)
 	must(r.t, json.Unmarshal(text, &proposal))
 	must(r.t, os.WriteFile(r.Path("next.elf"), proposal.Guest, 0o644))
-	r.run("amend", "propose", "again.json", "--replace", "--guest", "next.elf", "--scratch", "keep", "--timed-guest", "--set", "move_fee=2")
+	r.run("amend", "propose", "again.json", "--replace", "--guest", "next.elf", "--scratch", "keep", "--set", "move_fee=2")
 	r.run("amend", "sign", "again.json", "--key", "cluster/authority.key")
 	return "again.json"
 }

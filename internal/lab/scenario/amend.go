@@ -39,6 +39,13 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 		if err := d.decode(member(table, "set"), a.Set, reflect.ValueOf(&a.Constants).Elem()); err != nil {
 			return err
 		}
+		if !old.Voting() && a.Constants.Voting() {
+			a.Constants = a.Constants.WithVotes()
+			_ = d.decode(member(table, "set"), a.Set, reflect.ValueOf(&a.Constants).Elem()) // What is stated holds, and has just been read.
+		}
+		if _, stated := a.Set["block_fuel"]; !stated && old.Kernel() { // A longer window leaves less for each block.
+			a.Constants.BlockFuel = min(a.Constants.BlockFuel, a.Constants.MostBlockFuel())
+		}
 		if c := a.Constants; s.Preset == Hourly && (c.Window != s.Chain.Window || c.Continuous()) {
 			return d.errorf(member(table, "set"), "a drill of an hourly chain cannot follow a change of window or close_blocks")
 		}
@@ -46,7 +53,7 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 			return d.errorf(member(table, "set"), "%v", err)
 		}
 		if a.Guest != "" && old.Kernel() {
-			return d.errorf(member(table, "guest"), "cannot follow the kernel, which a scenario with applications has")
+			return d.errorf(member(table, "guest"), "cannot follow the kernel")
 		}
 		if err := a.readGuest(dir); err != nil {
 			return d.errorf(member(table, "guest"), "%v", err)

@@ -60,10 +60,14 @@ func (s *Scenario) settleConstants(d *document) error {
 		derive("censorship_budget", &c.CensorshipBudget, censorship, "to fit the window")
 		derive("absence_budget", &c.AbsenceBudget, room(c.CensorshipBudget), "to fit the window")
 	}
-	if len(s.Images) > 0 {
+	if s.kernel {
 		fitKernel(c, derive)
 	}
+	if c.Voting() && d.has("chain.record_epochs") && c.RecordEpochs < c.Window+chain.MaxUnpaid {
+		derive("close_blocks", &c.CloseBlocks, chain.ReferenceContinuousOf(chain.ProgressRules).CloseBlocks, "to suit record_epochs")
+	}
 	fitContinuous(c, derive)
+	s.fitVotes(d, derive)
 	if err := checkConstants(d, *c); err != nil || c.Continuous() {
 		return err
 	}

@@ -31,7 +31,7 @@ var (
 		"epochs", "trace_steps", "load.withdrawals", "load.small_calls", "load.per_s", "load.burst_share", "load.burst_s", "load.background",
 		"attack.epoch", "censor.epoch", "fault.epoch", "flood.epoch",
 	}
-	continuousKeys = []string{"chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s"}
+	continuousKeys = []string{"chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s", "expect.wait"}
 )
 
 // checkPreset refuses what the scenario's kind of chain cannot play.
@@ -46,8 +46,10 @@ func (s *Scenario) checkPreset(d *document) error {
 		}
 	}
 	for i, g := range s.Attacks {
-		if s.Preset != Continuous && slices.Contains(g.Tactics, attack.Endorse) {
-			return d.errorf(member(item("attack", i), "tactics"), "%s is not played with this preset", attack.Endorse)
+		for _, tactic := range []attack.Tactic{attack.Endorse, attack.VoteOnly} {
+			if s.Preset != Continuous && slices.Contains(g.Tactics, tactic) {
+				return d.errorf(member(item("attack", i), "tactics"), "%s is not played with this preset", tactic)
+			}
 		}
 	}
 	if s.Preset == Continuous {
@@ -121,10 +123,8 @@ func (s *Scenario) readApps(d *document, dir string, images [][]byte) (err error
 	return nil
 }
 
-// fitKernel gives a scenario that has applications the kernel's constants.
+// fitKernel gives a scenario the kernel's constants.
 func fitKernel(c *chain.Constants, derive func(key string, constant *uint64, value uint64, why string)) {
-	derive("rules", &c.Rules, c.WithKernel().Rules, "for the kernel")
-	derive("vote_ticks", &c.VoteTicks, c.WithVotes().VoteTicks, "the usual grace, or the longest that the window allows")
 	derive("block_steps", &c.BlockSteps, c.WithKernel().BlockSteps, "for the kernel")
 	derive("carry_steps", &c.CarrySteps, c.WithKernel().CarrySteps, "for the kernel")
 	derive("block_fuel", &c.BlockFuel, c.WithKernel().BlockFuel, "for the kernel")

@@ -58,6 +58,8 @@ type Scenario struct {
 	// Images are the applications that Load.Apps names.
 	Images [][]byte
 
+	kernel bool // Its constants are to be the kernel's.
+
 	// Derived says which constants are neither stated nor the reference's, and why.
 	Derived []string
 	// OtherProgram is the build to which the nodes are rolled. It is not in the file. If it is empty, the drill uses its own.
@@ -200,17 +202,22 @@ func (s *Scenario) AttackPlan() attack.Plan {
 	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: groups, StandIns: s.StandIns, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
 }
 
-// ReadFile reads the scenario in a file. Any apps take the place of those that it names, as load.ReadApps reads them.
-func ReadFile(path string, apps ...string) (*Scenario, error) {
-	images, err := load.ReadApps(apps, ".")
-	if err != nil {
-		return nil, err
-	}
+// Guest is what a command's flags say of a scenario's guest.
+type Guest struct {
+	Given bool     // The command brings a guest that is not the kernel.
+	Apps  []string // If there are any, they take the place of those that the file names, as load.ReadApps reads them.
+}
+
+// ReadFile reads the scenario in a file.
+func ReadFile(path string) (*Scenario, error) { return Read(path, Guest{}) }
+
+// Read is ReadFile for a command whose flags may choose the guest.
+func Read(path string, guest Guest) (*Scenario, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	s, err := parseIn(text, filepath.Dir(path), images)
+	s, err := parseIn(text, filepath.Dir(path), guest)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -218,16 +225,35 @@ func ReadFile(path string, apps ...string) (*Scenario, error) {
 }
 
 // Parse reads a scenario. A mistake in it is an *Error.
-func Parse(text []byte) (*Scenario, error) { return parseIn(text, ".", nil) }
+func Parse(text []byte) (*Scenario, error) { return ParseFor(text, Guest{}) }
 
-func parseIn(text []byte, dir string, images [][]byte) (*Scenario, error) {
+// ParseFor is Parse for a command whose flags may choose the guest.
+func ParseFor(text []byte, guest Guest) (*Scenario, error) { return parseIn(text, ".", guest) }
+
+func parseIn(text []byte, dir string, guest Guest) (s *Scenario, err error) {
+	images, err := load.ReadApps(guest.Apps, ".")
+	if err != nil {
+		return nil, err
+	}
 	d, err := readDocument(text)
 	if err != nil {
 		return nil, err
 	}
-	s := &Scenario{Accounts: 1000, Chain: chain.Reference(), Validators: Validators{Honest: 1, HonestCores: 8}}
+	var passedOver []string
+	for _, k := range chainsFor(d, guest) {
+		if s, err = parseFor(k, d, dir, images); err == nil {
+			s.Derived = append(s.Derived, passedOver...)
+			break
+		}
+		passedOver = append(passedOver, fmt.Sprintf("not %s, because of %v", k, err))
+	}
+	return s, err
+}
+
+func parseFor(k chainKind, d *document, dir string, images [][]byte) (*Scenario, error) {
+	s := &Scenario{Accounts: 1000, Chain: chain.Reference(), Validators: Validators{Honest: 1, HonestCores: 8}, kernel: k.kernel}
 	if d.root["preset"] == "continuous" {
-		s.Chain = chain.ReferenceContinuous()
+		s.Chain = chain.ReferenceContinuousOf(k.rules)
 	}
 	if err := d.decode("", d.root, reflect.ValueOf(s).Elem()); err != nil {
 		return nil, err
@@ -238,7 +264,7 @@ func parseIn(text []byte, dir string, images [][]byte) (*Scenario, error) {
 	}
 	for _, step := range []func(*document) error{
 		s.checkPreset, s.setClocks, s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.repeatFaults, s.checkFloods, s.settleConstants,
-		func(d *document) error { return s.settleAmends(d, dir) },
+		func(d *document) error { return s.settleAmends(d, dir) }, s.checkEdition,
 	} {
 		if err := step(d); err != nil {
 			return nil, err

@@ -16,7 +16,7 @@ const liar, honest = replicatest.Seated, replicatest.Seated + 1
 // afterALie has two closed epochs, and a false claim about the first. The function adds a block with one move.
 func afterALie(t *testing.T) (*ledger.Ledger, func(sender int, move chain.Move)) {
 	c := replicatest.Constants()
-	c.Window, c.CensorshipBudget, c.AbsenceBudget = 200, 1, 1
+	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.Rules = 200, 1, 1, chain.DefaultRules
 	c = chain.Continuous.Fill(c)
 	g := replicatest.Genesis(t, c)
 	g.Seats = append(g.Seats[:1], genesis.Seat{Account: honest, Stake: 3 * c.Bond})

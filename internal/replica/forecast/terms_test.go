@@ -14,6 +14,7 @@ import (
 func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
 	c := replicatest.Constants()
 	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.Seats, c.ClaimQuota = 60, 1, 1, 1, 1
+	c.Rules = chain.ProgressRules // It signs agreements.
 	c = chain.Continuous.Fill(c)
 	var longest uint64
 	for c.UnbondBlocks = 1; c.UnbondBlocks < 4*c.RecordEpochs; c.UnbondBlocks += 15 {

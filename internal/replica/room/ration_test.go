@@ -21,7 +21,7 @@ import (
 )
 
 // advised has the sizes of disk that the runbook asks for.
-var advised = map[float64]chain.Constants{4400e9: chain.ReferenceContinuous(), 1050e9: chain.Reference()}
+var advised = map[float64]chain.Constants{5000e9: chain.ReferenceContinuousOf(chain.KnownRules), 1050e9: chain.Reference()}
 
 // formatted is a disk with the defaults of ext4, on which the archive holds some bytes.
 func formatted(size, held float64) *measure {
@@ -66,7 +66,7 @@ func TestTwiceTheAdvisedDiskHoldsFullBlocksBesideAllTheLongestGames(t *testing.T
 }
 
 func TestADiskWithRoomIsNotRationed(t *testing.T) { // bug 2483
-	reference, devnet := chain.ReferenceContinuous(), chain.ReferenceContinuous()
+	reference, devnet := chain.ReferenceContinuousOf(chain.KnownRules), chain.ReferenceContinuous()
 	devnet.BlockTime /= 8
 	const steadyMonth = 2586 * 30 * 86400 * 380 // the rules' steady rate, of ordinary withdrawals
 	for _, row := range []struct {
@@ -74,7 +74,7 @@ func TestADiskWithRoomIsNotRationed(t *testing.T) { // bug 2483
 		size, held float64
 		rationed   bool
 	}{
-		{reference, 4000e9, 0, false}, {reference, 4000e9, steadyMonth, false}, {reference, 4000e9, 2800e9, true},
+		{reference, 4600e9, 0, false}, {reference, 4600e9, steadyMonth, false}, {reference, 4600e9, 2800e9, true},
 		{chain.Reference(), 600e9, 200e9, false},
 		{devnet, 20e9, 0, false}, {devnet, 100e9, 40e9, false}, {devnet, 100e9, 50e9, true}, {devnet, 1e9, 0, true},
 	} {

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
-	"github.com/kestrel-bridge/kestrel/internal/ui/params/pace"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
@@ -140,14 +139,36 @@ func (p *Proposal) SkipOldEditions() {
 	}
 }
 
-// CheckPace refuses terms that would let a guest outlast a validator, unless the proposer has timed it. That
-// takes a new guest, or new constants where the old ones were a bound. The ledger knows nothing of this.
-func (p *Proposal) CheckPace(timed bool) error {
-	h, kept := params.UsualHardware(), p.Terms.Guest == p.old().Guest
-	if p.Genesis.Trial || guest.KeepsMoney(p.Terms.Guest) || kept && (timed || params.CheckAnyGuest(p.old().Constants, h) != nil) {
+// CheckPace refuses terms under which a raw guest could outlast a validator. The ledger knows nothing of this.
+//
+// A chain whose raw guest has never been bounded keeps the right to a next version, which gets only a trial. A chain that was
+// founded since the kernel came takes no raw guest at all.
+func (p *Proposal) CheckPace() error {
+	old := p.old()
+	switch {
+	case p.Genesis.Trial || guest.KeepsMoney(p.Terms.Guest):
+		return nil
+	case p.Genesis.Constants.Has(chain.Applications):
+		return params.ErrRawGuest
+	case guest.KeepsMoney(old.Guest) || params.CheckAnyGuest(old.Constants, params.UsualHardware()) == nil:
+		return p.checkBound()
+	case p.Terms.Guest == old.Guest:
 		return nil
 	}
-	return pace.CheckGuest(p.Terms.Constants, h.With(p.Replicas), p.Guest, timed)
+	return bare.TryPace(p.Guest, bare.LikelyCalls()...)
+}
+
+func (p *Proposal) checkBound() error {
+	if err := params.CheckAnyGuest(p.Terms.Constants, params.UsualHardware().With(p.Replicas)); err != nil {
+		return fmt.Errorf("%w: %w. Write an application for the kernel instead, as docs/applications.md says", params.ErrSlowGuest, err)
+	}
+	return nil
+}
+
+// leavesGuestUnbounded reports whether the terms install a raw guest that their constants do not bound, or take away a bound.
+func (p *Proposal) leavesGuestUnbounded() bool {
+	installs := p.Terms.Guest != p.old().Guest && !p.Genesis.Trial && !guest.KeepsMoney(p.Terms.Guest)
+	return installs && p.checkBound() != nil || errors.Is(p.CheckPace(), params.ErrSlowGuest)
 }
 
 // CheckBudget refuses terms under which a validator could not recover in time. The ledger knows nothing of this either.
@@ -262,7 +283,7 @@ func (p *Proposal) Describe() string {
 		if err := p.shortBudget(p.Terms); err != nil {
 			fmt.Fprintf(&text, "Warning  Under these terms %v.\n", err)
 		}
-		if p.CheckPace(false) != nil {
+		if p.leavesGuestUnbounded() {
 			text.WriteString("Warning  These constants do not bound the guest, and a slow one lets a lie win. Sign only if it has been timed.\n")
 		}
 		if _, err := bare.WithholdsData(p.Terms.Constants, p.Guest, nil, false); errors.Is(err, bare.ErrDataUnstated) && !p.Terms.NoData {

@@ -32,6 +32,10 @@ const BoundedBits = 23
 // ErrSlowGuest marks constants under which a custom guest could keep the honest validator from answering in time.
 var ErrSlowGuest = errors.New("a custom guest could outlast the honest validator's clocks")
 
+// ErrRawGuest is how the commands that found and amend a chain keep raw guests from a new chain's real money. No rule does.
+var ErrRawGuest = errors.New("a new chain for real money cannot have a raw guest, which would be trusted with the whole escrow. " +
+	"Write an application for the kernel, as docs/applications.md says")
+
 // UsualHardware is what kestrel params assumes by default.
 func UsualHardware() Hardware {
 	return Hardware{Replicas: 5, LinkMbit: 1000, Cores: 8, HashNs: 40, StepNs: 5}
@@ -70,7 +74,7 @@ func checkHistories(c chain.Constants) error {
 }
 
 // ForAnyGuest shortens the history of a valid hourly chain, and lengthens its clocks, until CheckAnyGuest passes.
-// Each epoch then follows the last at once, which wins back some of the steps.
+// Each epoch then follows the last at once, which wins back some of the steps. Stored chains with a raw guest were founded so.
 func ForAnyGuest(c chain.Constants, h Hardware) chain.Constants {
 	if c.Continuous() {
 		return c

@@ -1,0 +1,69 @@
+# The default chain
+
+A new chain has edition 5: its seats vote, and its guest is the kernel. This entry has what was played before that became the default, what the switch broke, and what became of raw guests and of old scenario files.
+
+## The problem
+
+On `fb3032d8`, one seat that stayed connected and did not sign made every withdrawal take 663 s, for ever. [Votes](votes.md) mend that, and [the kernel](kernel.md) mends a guest that is trusted with the whole escrow.
+But both were off unless a founder asked, and no drill had played votes at full size. Most tests did not run on the default either: every test of the commands founded an hourly chain of edition 0.
+
+## Two scenarios, of which neither counts alone
+
+A rule that ignored slow seats would pass any test of speed. So `broken-seats` has a counterweight, `outvote`, and that has a control, which must fail.
+
+| scenario | ticks that the honest seat lost | its fewest tokens, of 270 | outcome |
+|---|---|---|---|
+| `outvote` | 209, of budgets of 210 | 91 | 199 seats voted for a theft, and it failed. The longest wait was 541 blocks. |
+| `outvote-control` | 304 | 0 | The theft was settled 300 ticks after its epoch's close, with no claim, and the checker said so. |
+
+Each ran once, with 3 million accounts and the built-in guest, on three cores that they shared.
+
+### What the drills lacked
+
+- **A censor let votes through.** It replaced answers with passes, and a vote is no answer: it comes with a backing. So `votes-small` had censored only the honest seat's claims. The tap now sends each backing with the last vote that passed.
+- **Every theft had a claim,** and a dispute spares the honest seat's bucket. The strongest attack on a bucket claims nothing, so there is a new tactic, `vote_only`.
+- **Limits covered the whole run,** and "one window once, and then fast" is about its parts. `[[expect.wait]]` limits the requests of one part.
+- **A stand-in never voted on a confirmed epoch,** so an empty bucket could not have refilled as a validator's does. A slow stand-in would have cost users less than a real one.
+- **A stand-in passed every page.** The leader then asked three seats for an epoch's pages ahead of its settlement, and with 199 stand-ins it nearly never asked the one real validator. Every epoch was paid a block late.
+  Stand-ins now prove those pages, as a healthy seat does. Liars can pass them for free, so the leader also asks first the seats that last gave one.
+
+**A wrong guess.** The first limit for a slow seat was twice its lag and the usual wait. The small scenario missed that, with 7.0 s against 6.2. A request can wait for two epochs, each is settled a block after its last vote, and a seat that skips
+an epoch lags by its short grace as well as by what its bucket has regained. The limits were derived again from those rules before the full scenario had reached that part.
+
+## Old scenario files
+
+A file of `fb3032d8` must load and mean the same. Ten of its continuous files have a window that barely outlasts their budgets, which leaves no room for a bucket.
+
+| option | result |
+|---|---|
+| Play every old file on edition 4 | Nothing breaks, but `holdout` and `weekday` would never show what a new chain does. |
+| Lengthen the window, or shrink stated budgets | It changes what the file says, and its faults and limits were sized by that. |
+| **Try edition 5 with the kernel, then with the built-in guest, then edition 4** | Chosen. Whatever is stated holds, and the report says why a choice was passed over. |
+
+Under the kernel, `steps_per_s` calls an application that loops. It keeps its meaning: `outvote-small` executed 186,256 steps, and 155,168 under the built-in guest, where its calls ask for 140,000.
+A trial's `init` and `devnet` fall back in the same order, and say so. A chain for real money falls back only to the built-in guest, which an amendment can replace.
+
+## Raw guests
+
+`--timed-guest` was a promise that let a lie win if it was wrong. Without it a raw guest got 2.1 calls a second, and waits of 12 to 50 minutes. The kernel beats both, so a new chain for real money takes neither.
+
+| option for a stored chain's next version | result |
+|---|---|
+| Keep the flag in `amend` | It is the same promise. And it let a bounded chain, or one with the built-in guest, become unbounded. |
+| Refuse every raw guest | A chain could not repair the guest that holds its users' money. |
+| **Go by the terms in force** | Chosen. A raw guest that is unbounded already may be followed by another, after a trial of its stores, and the council is warned. No other chain can lose its bound. |
+
+## What the switch showed
+
+- **The advised disk was too small.** With votes a replica needs 4,453 GB that its archive can use. The runbook's 4500 fired `DiskTooSmall` on a disk with ext4's defaults, so it now says 5000.
+- **A longer window needed three more flags.** A stored chain may need one before it can vote. `amend propose` now raises the constants that must grow with it.
+
+## Rehearsing with beacons
+
+A beacon that echoes within 2 ms may share the uplink, so it did not count. On one machine every replica therefore said that no block could be a tick.
+
+| option | result |
+|---|---|
+| Count any beacon on loopback | A proxy can bring seats to a port on loopback from anywhere, which was [bug 746](bugs/bug-746-loopback-waived-the-beacon.md). |
+| Add a flag for rehearsals | One more way to say what `without = ["uplink"]` says. |
+| **Count it only under that exception** | Chosen. The beacon must still echo, so this is stricter than the exception alone. `init` writes it when the beacons too are on loopback, and says so. |
