@@ -41,7 +41,7 @@ func TestTheCouncilIsWarnedOfAGuestThatIgnoresKinds(t *testing.T) { // bug 2442
 }
 
 func TestRealMoneyIsAmendedToNoOldEdition(t *testing.T) {
-	for trial, want := range map[bool]uint64{false: chain.DefaultRules, true: chain.ClearingRules} {
+	for trial, want := range map[bool]uint64{false: chain.ProgressRules, true: chain.ClearingRules} {
 		g := replicatest.Genesis(t, chain.Reference())
 		g.Trial = trial
 		p := &Proposal{Genesis: g, Serial: 1, Terms: g.Terms()}

@@ -45,10 +45,14 @@ func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 }
 
 // By hand: 125.8 MB of state and 50.6 of inboxes take 157.7 s, 3,355 million steps 37.7 s, and the epochs 5.9 s.
+// Edition 5 has twice as many epochs, and the kernel's heap is 17 MiB larger than scratch.
 func TestANewChainsRecoveryAndExodus(t *testing.T) {
-	p, err := Derive(chain.ReferenceContinuous(), assumed, reference)
-	if err != nil || p.WorstRecoveryS != 202 || p.BurstPerS != 19_848 || p.SteadyPerS != 2586 || p.AtOnce != 3<<20 {
-		t.Errorf("%+v, %v", p, err)
+	voting := chain.ReferenceContinuousOf(chain.KernelRules)
+	for c, seconds := range map[chain.Constants]float64{chain.ReferenceContinuousOf(chain.ProgressRules): 202, voting: 210, voting.WithKernel(): 226} {
+		p, err := Derive(c, assumed, reference)
+		if err != nil || p.WorstRecoveryS != seconds || p.BurstPerS != 19_848 || p.SteadyPerS != 2586 || p.AtOnce != 3<<20 {
+			t.Errorf("%+v, %v", p, err)
+		}
 	}
 }
 
