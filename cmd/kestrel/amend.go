@@ -147,6 +147,9 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		}
 		p.GuardKeptGuest()
 		p.SkipOldEditions()
+		if err := p.KeepDebts(ctx, ledger); err != nil {
+			return err
+		}
 		if p.Terms.Hash() == unchanged {
 			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")
 		}

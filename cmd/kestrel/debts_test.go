@@ -43,7 +43,7 @@ func TestAShortChainIsRepairedAndPaysItsDebtsButNotTheThiefs(t *testing.T) {
 	c.run(repairBy + "await says 'too little' kestrel status")
 	honest := c.send(c.treasury, chain.Withdraw{To: user, Amount: 25_00, Tag: "order-7"})
 
-	c.run(repairBy+fmt.Sprintf("repair --set rules=5 --built-in-guest --write-off %s; await says '2 debts' kestrel debts; kestrel debts; kestrel status; kestrel status %s", chain.KeyOf(thief), honest.Id),
+	c.run(repairBy+fmt.Sprintf("repair --built-in-guest --write-off %s; await says '2 debts' kestrel debts; kestrel debts; kestrel status; kestrel status %s", chain.KeyOf(thief), honest.Id),
 		"rules goes from 4 to 5", "written off", user.String()+"  $25.00 in 1 debt", "Debts ", "owed", "do not send it again")
 	c.exits(1, "kestrel pay escrow 25", "repair_due")
 	c.exits(1, "kestrel deposit 1 --despite-alarm", "escrow_short")
