@@ -69,7 +69,7 @@ func newestList(i setup.Issuer, now *api.Witnessing) (witness.List, error) {
 }
 
 type witnessesNameCmd struct {
-	Addresses []string `arg:"" placeholder:"HOST:PORT" help:"Where the replicas will reach each witness. Give those that stay too, at the addresses under which they were named."`
+	Addresses []string `arg:"" placeholder:"HOST:PORT" help:"Where the replicas will reach each witness, with commas between. Give those that stay too, at the addresses under which they were named."`
 	Dir       string   `type:"path" default:"witnesses" env:"-" help:"Where to write the list and the directories."`
 	witnessesFlags
 }
