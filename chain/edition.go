@@ -62,6 +62,8 @@ const (
 	SignedFees
 	// Debts turns what the escrow cannot pay into debts, so that a shortfall holds up no epoch.
 	Debts
+	// Witnesses lets the wait after an outage end as soon as witnesses vouch that no block is lost.
+	Witnesses
 
 	features
 )
@@ -90,6 +92,7 @@ var firstEdition = [features]uint64{
 
 	Applications: KernelRules,
 	Votes:        5,
+	Witnesses:    5,
 	SignedFees:   5,
 	Debts:        5,
 }

@@ -10,9 +10,6 @@ import (
 // Witnesses keep the ledger's newest head outside the replicas' disks, so that an outage can be told from a restore.
 // docs/witnesses.md has the rules.
 
-// Witnesses came with the same edition as votes.
-const Witnesses = Votes
-
 // MaxWitnesses bounds a list.
 const MaxWitnesses = 9
 

@@ -114,7 +114,7 @@ Closing that would take the authority's consent to each first list, bound to the
 
 ## Measurements
 
-MEASUREMENTS
+They are still to be made.
 
 ## What was searched
 

@@ -88,6 +88,9 @@ func (f amendFlags) propose(ctx context.Context, change func(context.Context, *c
 		if err := change(ctx, ledger, p); err != nil {
 			return err
 		}
+		if err := awaitWitnessed(ctx, ledger, p.Serial); err != nil {
+			return err
+		}
 		seats, err := p.ShortSeats(ctx, ledger)
 		if err != nil {
 			return err

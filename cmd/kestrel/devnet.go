@@ -27,7 +27,7 @@ const playMoney = 100_000_000_00
 
 type devnetCmd struct {
 	Dir        string `type:"path" default:"devnet" help:"Where it keeps its data. If a chain is there already, that is run, and flags that describe another are refused."`
-	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, providers 400, and the watcher 500."`
+	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, providers 400, the watcher 500, and witnesses 600."`
 	Validators int    `default:"1" help:"Honest validators."`
 	Providers  int    `default:"1" env:"-" help:"Providers, which buy withdrawals."`
 	chainFlags

@@ -28,9 +28,13 @@ func unstarted(t *testing.T, flags string) (*terminal, func(script string)) {
 	term := &terminal{t: t, ctx: ctx, dir: t.TempDir()}
 	term.env = append(os.Environ(), "kestrel="+kestrel, "KESTREL_REPLICAS="+list(0), "KESTREL_AUTHORITY_KEY=cluster/authority.key", "XDG_STATE_HOME="+term.dir)
 	term.run(fmt.Sprintf("$kestrel init --replicas %s --peers %s --seat-ports %s %s", list(0), list(3), list(6), flags))
+	if !strings.Contains(flags, "--witnesses") { // Their usual ports may be another test's.
+		term.run("rm -f cluster/replica*/credentials/witnesses.json")
+	}
 	nodes, err := cluster.Open(term.dir + "/cluster")
 	must(t, err)
 	t.Cleanup(func() { must(t, nodes.Stop()) })
+	term.chain = nodes
 	return term, func(script string) {
 		must(t, nodes.Stop())
 		term.run(script)

@@ -34,6 +34,8 @@ type initCmd struct {
 	// a trial. See journal/bugs/bug-112-one-uplink-before-most-replicas.md.
 	Beacons []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Any chain but a trial needs them, or --without uplink."`
 
+	Witnesses []string `aliases:"witness" env:"-" placeholder:"HOST:PORT" help:"Where each witness will listen, at other sites than the replicas. By default there is one at each beacon, or for a trial up to three beside the replicas, 600 ports higher."`
+
 	// Without lets a chain for real money do without beacons. It is empty by default because a flood of a shared uplink can then let
 	// a lie win. Give it only if no three replicas share an uplink. See journal/declared-trials.md.
 	Without []string `env:"-" enum:"uplink" placeholder:"uplink" help:"State that no three replicas share an uplink, so that they need no beacon."`
@@ -124,12 +126,15 @@ func (c *initCmd) Run(context.Context) error {
 			return fmt.Errorf("no chain was founded: %w. For play money, add --trial", err)
 		}
 	}
+	if layout.Witnesses, err = c.witnessesFor(layout, plan); err != nil {
+		return fmt.Errorf("--witnesses: %w", err)
+	}
 	g, written, err := setup.Init(c.Dir, plan, layout)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the daemon there:\n\n", g.ID(), c.Dir)
-	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Twins, written.Watchers, written.Providers) {
+	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Twins, written.Watchers, written.Providers, written.Witnesses) {
 		fmt.Printf("  %-24s kestrel %s --config %s\n", d.API, d.Command, filepath.Join(d.Name, setup.ConfigFile))
 	}
 	for _, beacon := range c.Beacons {
@@ -141,6 +146,7 @@ func (c *initCmd) Run(context.Context) error {
 	if layout.IsRehearsal() {
 		fmt.Print("\nThe beacons are on loopback too, so this is a rehearsal. They must echo, but can show no flood of an uplink.\n")
 	}
+	explainWitnesses(g.Constants, written.Witnesses)
 	c.explainStart(g.Trial, written.Replicas)
 	b := plan.Constants.Bounds()
 	wait := fmt.Sprintf("%d blocks of its epoch's close", plan.Constants.Window+b.DisputeBound)

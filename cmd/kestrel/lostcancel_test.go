@@ -1,24 +1,19 @@
 package main
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
-)
-
-func TestANoticeBeginsAgainThoughOldImagesComeBackWithNoFlag(t *testing.T) {
-	term, restart := unstarted(t, "--set block_time=50ms")
-	bug := known.Bug(t, 3003)
-	restart("true")
+func TestANoticeBeginsAgainThoughOldImagesComeBackWithNoFlag(t *testing.T) { // bug 3003
+	term, restart, _ := witnessed(t)
 	term.run(`$kestrel amend propose a.json --set move_fee=100; $kestrel amend sign a.json --key cluster/authority.key; $kestrel amend announce a.json
 		$kestrel amend cancel c.json; $kestrel amend sign c.json --key cluster/authority.key`)
 	const ends = `$kestrel status --json | jq '(.height | tonumber) + (.amendments.notice_left | tonumber)'`
 	before := term.run(ends)
 	restart("for n in 1 2 3; do cp -a cluster/replica$n/data image$n; done")
-	term.run("$kestrel amend announce c.json")
+	term.run("$kestrel amend announce c.json", "It is witnessed")
 	restart("for n in 1 2 3; do rm -r cluster/replica$n/data; mv image$n cluster/replica$n/data; done")
 	term.run("$kestrel deposit 1 --key cluster/treasury.key")
+	term.run(awaitWitnessing(".firm"))
 	if term.run(ends) == before {
-		bug.Errorf("the cancellation is lost, and the notice still ends at block %s", before)
+		t.Errorf("the cancellation is lost, and the notice still ends at block %s", before)
 	}
 }

@@ -30,6 +30,8 @@ type Continuity struct {
 	Stipends           uint64  `json:"stipends"` // in cents
 	// ImposedTicksMax is the most counted ticks that the run took from the honest side in any one span of the budgets.
 	ImposedTicksMax uint64 `json:"imposed_ticks_max"`
+
+	resumption
 }
 
 // observe takes in a block, and the model as that block has left it. The seats are those before the block.
@@ -42,6 +44,7 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 			f.AgreedEpochs, f.SettledEpochs = f.AgreedEpochs+1, f.SettledEpochs+1
 		}
 	}
+	f.resumption.observe(b)
 	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
 	load := m.open.plus(m.unrecorded(m.open.epoch - 1))
 	f.UnrecordedMiBMax = max(f.UnrecordedMiBMax, float64(load.bytes)/(1<<20))

@@ -24,7 +24,7 @@ func WithRoomForTheKernel(c chain.Constants) chain.Constants {
 }
 
 // DevnetLayout puts five replicas on loopback from a port up, the validators
-// from 200 ports higher, the providers from 400 higher, and a watcher 500 higher.
+// from 200 ports higher, the providers from 400 higher, a watcher 500 higher, and three witnesses 600 higher.
 func DevnetLayout(port, validators, providers int) setup.Layout {
 	row := func(first, n int) (addrs []string) {
 		for i := range n {
@@ -35,5 +35,6 @@ func DevnetLayout(port, validators, providers int) setup.Layout {
 	return setup.Layout{
 		Replicas: row(port, 5), Validators: row(port+2*setup.PeerOffset, validators),
 		Providers: row(port+4*setup.PeerOffset, providers), Watchers: row(port+5*setup.PeerOffset, 1),
+		Witnesses: row(port+setup.WitnessOffset, 3),
 	}
 }

@@ -92,6 +92,9 @@ type Limits struct {
 	DormantWaitP50S    *float64 `toml:"dormant_wait_p50_s"`
 	AgreedEpochs       *float64 `toml:"agreed_epochs"`
 	SettledEpochs      *float64 `toml:"settled_epochs"`
+	Outages            *float64 `toml:"outages"`
+	ResumeBlocks       *float64 `toml:"resume_blocks"`
+	OutageGapS         *float64 `toml:"outage_gap_s"`
 	PendingEpochsMax   *float64 `toml:"pending_epochs_max"`
 	Records            *float64 `toml:"records"`
 	UnrecordedMiBMax   *float64 `toml:"unrecorded_mib_max"`

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // Bug 2321.
@@ -70,15 +69,13 @@ func TestTheOlderStateIsKeptWhileASeatMayBeFetchingIt(t *testing.T) {
 	}
 }
 
-func TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick(t *testing.T) {
-	w, bug, truth := newWorld(t, newest()), known.Bug(t, 2204), anyStory('t')
+// Edition 4 is frozen with this wait. witnesses_test.go shows how edition 5 ends it.
+func TestOnlyTicksEndTheWaitAfterAnOutageInEdition4(t *testing.T) { // bug 2204
+	w, truth := pending(t, beforeVotes(), 1), anyStory('t')
 	w.noTicks = true
-	w.closeOne()
-	w.last(chain.OK, chain.Entry{Move: chain.Roll{Height: w.Height() + 1, Restored: true}})
+	w.last(chain.OK, restored(w))
 	for range 3 * w.Constants().Window {
 		w.try()
 	}
-	if w.try(w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat)); w.ConfirmedEpoch() == 0 {
-		bug.Errorf("every seat has signed, and nothing is confirmed")
-	}
+	w.last(chain.Early, w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat))
 }
