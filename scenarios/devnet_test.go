@@ -67,7 +67,7 @@ func must[T any](v T, err error) T {
 
 func TestADevnetKeepsItsDataAndLeavesNoProcessBehind(t *testing.T) {
 	t.Parallel()
-	port := strconv.Itoa(8000 + os.Getpid()%300*5) // below the ports that drills take
+	port := strconv.Itoa(8000 + os.Getpid()%270*5) // below the ports that drills take
 	flags := []string{"--dir", t.TempDir(), "--port", port}
 	d := startDevnet(t, append(flags, "--set=block_time=30ms")...)
 	ledger, secret := must(client.Dial(d.Replicas)), must(client.ReadKey(d.Key))
