@@ -88,9 +88,6 @@ func (f amendFlags) propose(ctx context.Context, change func(context.Context, *c
 		if err := change(ctx, ledger, p); err != nil {
 			return err
 		}
-		if err := awaitWitnessed(ctx, ledger, p.Serial); err != nil {
-			return err
-		}
 		seats, err := p.ShortSeats(ctx, ledger)
 		if err != nil {
 			return err
@@ -309,6 +306,9 @@ func (c *amendAnnounceCmd) Run(unlimited context.Context) error {
 			return err
 		}
 		fmt.Printf("Amendment %d is on the ledger. kestrel status shows what is pending.\n", p.Serial)
+		if err := awaitWitnessed(ctx, ledger, p.Serial); err != nil {
+			return err
+		}
 		seats, err := p.ShortSeats(ctx, ledger)
 		for _, short := range seats {
 			fmt.Println("Warning ", short)

@@ -13,6 +13,8 @@ func awaitWitnessed(ctx context.Context, ledger *client.Client, serial uint64) e
 	status, err := ledger.Status(ctx)
 	switch {
 	case err != nil:
+	case status.Witnessing == nil:
+		return nil
 	case status.Amendments.GetSerial() < serial:
 		err = client.ErrRestored
 	default:
