@@ -54,3 +54,26 @@ On the simulated cluster, with a busy client at each replica and the fault 1.95 
 | without the extra block, and without the older rule | 2.21 s | 2.69 s | 4.24 s |
 | without hedging | 2.21 s | 4.28 s | 4.60 s |
 
+### On real processes
+
+The scenarios `leader-killed` and `leader-silent` ran on eight virtual cores, which the five replicas, the validator, 199 stand-ins and the load all shared. Other work on the same host slowed some runs.
+A figure is the worst epoch's p99 to be saved, in seconds, on edition 4. A star marks a run in which an epoch was over 3.5 s before the fault, or in which over a quarter of the requests left late, so it measures the machine.
+The fault was first aimed 1.8 s after the drill saw a block. It then often came after the next block, which is the easy case, so the scenarios now aim at 1.6 s.
+
+| build | killed, at 1.6 s | killed, at 1.8 s | silent, at 1.6 s | silent, at 1.8 s |
+|---|---|---|---|---|
+| before | 3.39, 3.20 | 3.32, 2.64, 8.22* | | 32.0 |
+| with the quick election | 2.69 | 2.69, 6.99* | | |
+| and the extra block | 2.57 | 2.90, 5.34* | 32.0 | |
+| and hedging | 2.80, 2.59 | 2.55, 2.97, 2.80 | 3.56, **6.50** | 2.82, 2.84 |
+| and the prompt `duplicate` | 2.69, 2.43, 2.74 | **3.41**, at 1.75 s | 3.60, 3.52, 3.25 | 3.21, at 1.75 s |
+| the same, on edition 5 with epochs of one block | **3.10** | | 4.01 | |
+
+So the election gains about 0.6 s for a killed leader, and hedging 28 s for a silent one. The extra block's gain is within these runs' noise, and shows only on the simulated cluster.
+
+**The run of 6.5 s found a fourth cause.** The leader went silent after its followers had stored a block, and before it had committed that. The new leader committed it, so its own first block was due 2 s later.
+The followers sent that block's moves again, and the answer `duplicate` waited for that first block like any other. But it names a committed block, and holds whoever leads. It now leaves at once. The simulated case took 4.08 s before, and is now within 2.4 s.
+
+**The target of 3 s was missed in two of the last five runs with a killed leader.** Their records were not kept, so the cause is a guess: the earliest callers wait 2 s, the election, 0.25 s for moves to be sent again, and a commit of 14,000 moves on crowded cores. Those who miss that block wait 0.35 s more.
+
+**At 10,000 a second these cores cannot tell.** With a fiftieth of the users on connections of their own, a killed leader gave 3.78* and 28.4*, and a silent one 3.34 and 12.4*. It was not measured whether hedging deepens such an overload.
