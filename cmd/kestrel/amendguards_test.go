@@ -92,8 +92,8 @@ func TestEvenATrialIsAskedWhatBecomesOfAnApplicationsScratch(t *testing.T) { // 
 	term.fail("$kestrel amend propose a.json --guest "+swap, "--scratch keep", "--scratch clear")
 }
 
-func TestAPowerCutLeavesThePendingNoticeAsItWas(t *testing.T) {
-	term, restart := unstarted(t, "--set block_time=50ms")
+func TestAPowerCutLeavesThePendingNoticeAsItWasInEdition4(t *testing.T) {
+	term, restart := unstarted(t, "--set block_time=50ms --set rules=4")
 	restart("true")
 	term.run("$kestrel amend propose a.json --set move_fee=100; $kestrel amend sign a.json --key cluster/authority.key; $kestrel amend announce a.json")
 	const ends = `$kestrel deposit 1 --anew --key cluster/treasury.key >/dev/null 2>&1

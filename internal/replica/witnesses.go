@@ -26,7 +26,7 @@ func (r *Replica) openWitnessing(cfg Config, credentials place.Credentials) {
 func (r *Replica) Vouch(_ context.Context, request *api.VouchRequest) (*api.VouchResponse, error) {
 	var signature chain.Signature
 	if len(request.Signature) != len(signature) {
-		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("a signature has 64 bytes"))
+		return nil, connect.NewError(connect.CodePermissionDenied, witnessing.ErrNotTheAuthority)
 	}
 	switch err := r.witnesses.Vouch(chain.Signature(request.Signature)); {
 	case errors.Is(err, witnessing.ErrNoOpenWait):
