@@ -54,6 +54,16 @@ func TestTwinsCoverForEachOtherAndTakeANewKeyWithNoRestart(t *testing.T) {
 	term.run("kestrel withdraw 2 --wait; kestrel status", "Seats    1 of 1 on time")
 }
 
+func TestAValidatorPlaysAndStopsThoughTheReadOfItsNextKeyHangs(t *testing.T) {
+	term := startVotingChain(t)
+	term.chain.Validators[0].Kill()
+	term.run(`mkfifo -m 600 twin1/next.key
+		kestrel validator --config twin1/config.toml 2>twin.log & trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
+		kestrel withdraw 1 --wait
+		until curl -fs $T/readyz; do sleep 0.1; done
+		kill $! && wait $!`)
+}
+
 func TestALateSeatIsShownEverywhereAndHandsOverWhenItIsBack(t *testing.T) {
 	program := needs.Program(t, "chromium")
 	term := startVotingChain(t)
