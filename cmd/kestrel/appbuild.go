@@ -6,24 +6,29 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/guest/appbuild"
 )
 
 type appNewCmd struct {
-	File string `arg:"" optional:"" default:"app.c" help:"The file to write; .c is added if it has no extension."`
+	File string `arg:"" optional:"" default:"app.c" help:"The file to write, in C, or in Rust if it ends in .rs. It gets .c if it has no extension."`
 }
 
 func (c *appNewCmd) Run() error {
 	if filepath.Ext(c.File) == "" {
 		c.File += ".c"
 	}
+	template, known := map[string]string{".c": appbuild.Template, ".rs": appbuild.RustTemplate}[filepath.Ext(c.File)]
+	if !known {
+		return fmt.Errorf("there is no template for %s; name a file that ends in .c or .rs", c.File)
+	}
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(appbuild.Template)
+	_, err = file.WriteString(template)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
@@ -32,7 +37,7 @@ func (c *appNewCmd) Run() error {
 }
 
 type appBuildCmd struct {
-	Sources []string `arg:"" name:"file" type:"existingfile" help:"C files. One of them includes kestrel.h, and defines on_call."`
+	Sources []string `arg:"" name:"file" type:"existingfile" help:"C files, of which one includes kestrel.h and defines on_call. Or one Rust file."`
 	Out     string   `short:"o" env:"-" placeholder:"FILE.app" help:"The image to write; by default the first file's name with .app."`
 	ELF     string   `name:"elf" env:"-" placeholder:"FILE.elf" help:"Also keep the linked program, in which addr2line finds the place of a fault."`
 	CC      string   `name:"cc" default:"riscv64-unknown-elf-gcc" help:"GCC for bare RISC-V."`
@@ -46,7 +51,7 @@ func (c *appBuildCmd) Run(ctx context.Context) error {
 	if err := c.checkOutputs(); err != nil {
 		return err
 	}
-	linked, err := appbuild.Compile(ctx, c.CC, c.Sources, os.Stderr)
+	linked, err := c.compile(ctx)
 	if err != nil {
 		return err
 	}
@@ -68,6 +73,17 @@ func (c *appBuildCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Wrote %s: %d bytes, which take %d cells. Deploy it with: kestrel app deploy %s\n", c.Out, len(file), image.Cells(), c.Out)
 	return nil
+}
+
+func (c *appBuildCmd) compile(ctx context.Context) ([]byte, error) {
+	isRust := func(name string) bool { return filepath.Ext(name) == ".rs" }
+	switch {
+	case !slices.ContainsFunc(c.Sources, isRust):
+		return appbuild.Compile(ctx, c.CC, c.Sources, os.Stderr)
+	case len(c.Sources) > 1:
+		return nil, errors.New("name only the Rust file that has kestrel::entry!, and have it name the others as modules")
+	}
+	return appbuild.CompileRust(ctx, c.CC, c.Sources[0], os.Stderr)
 }
 
 // checkOutputs keeps a slip of the hand from overwriting a source.

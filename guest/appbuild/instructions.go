@@ -19,7 +19,7 @@ func Encode(code ...appabi.Instruction) (b []byte) {
 	return b
 }
 
-// RISC-V's major opcodes, and the two instructions that are whole words.
+// RISC-V's major opcodes, and the three instructions that are whole words.
 const (
 	opLoad      = 0x03
 	opFence     = 0x0f
@@ -36,6 +36,7 @@ const (
 
 	ecall  = 0x0000_0073
 	ebreak = 0x0010_0073
+	unimp  = 0xc000_1073 // LLVM's trap
 )
 
 // The arithmetic on 64 and on 32 bits is found by funct7<<4 | funct3, and a branch by funct3.
@@ -116,7 +117,7 @@ func Instruction(word uint32, index int32) (in appabi.Instruction, ok bool) {
 		return Make(appabi.Sys, 0, 0, 0, 0), true
 	}
 	// The linker pads between functions with zeros.
-	return Make(appabi.Trap, 0, 0, 0, 0), word == ebreak || word == 0
+	return Make(appabi.Trap, 0, 0, 0, 0), word == ebreak || word == unimp || word == 0
 }
 
 // isPlainShift reports false for the encodings that extensions have put among the shifts by a constant.

@@ -2,7 +2,10 @@ package appbuild
 
 import _ "embed"
 
-// Template is the source from which a new application starts.
-//
-//go:embed template/tickets.c
-var Template string
+// The sources from which a new application starts.
+var (
+	//go:embed template/tickets.c
+	Template string
+	//go:embed template/tickets.rs
+	RustTemplate string
+)
