@@ -221,6 +221,9 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 	if preset == chain.Continuous {
 		t.Constants.Rules = max(t.Constants.Rules, chain.DefaultRules)
 	}
+	if c.Kernel {
+		t.Constants.Rules = max(t.Constants.Rules, chain.KernelRules)
+	}
 	if err := typed.override(&t.Constants); err != nil {
 		return err
 	}
@@ -228,7 +231,7 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 	fuel := t.Constants.BlockFuel
 	t.Constants = preset.Fill(t.Constants).FitWindow()
 	if !old.Voting() {
-		t.Constants = t.Constants.WithVotes()
+		t.Constants = t.Constants.WithWindowForVotes()
 	}
 	if c.Kernel && !old.Kernel() {
 		t.Constants = t.Constants.WithKernel()
