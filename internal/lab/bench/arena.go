@@ -36,6 +36,7 @@ type arena struct {
 	dataDir   string
 	closed    chain.Close
 	liars     []*sparring.Liar
+	playing   int // So many of them have begun.
 
 	steps uint64
 	span  chain.Span      // the true claim

@@ -91,6 +91,11 @@ func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error
 	if err := a.awaitBacking(ctx, p); err != nil {
 		return err
 	}
+	for a.constants.Continuous() && a.playing < len(a.liars) { // Every lie is told before the honest seat begins to split.
+		if _, err := r.playBlock(a); err != nil {
+			return err
+		}
+	}
 	for lowest := a.constants.TraceBits; lowest > height; {
 		if _, err := a.ledger.Ask(ctx); err != nil {
 			return err
@@ -147,7 +152,11 @@ func (r *DefendReport) finishGame(ctx context.Context, a *arena) error {
 }
 
 func (r *DefendReport) playBlock(a *arena) (*chain.Block, error) {
-	a.ledger.Play(a.liars)
+	// On a continuous chain a seat makes only one claim in a block.
+	if a.playing = min(a.playing+int(a.constants.Seats-1), len(a.liars)); !a.constants.Continuous() {
+		a.playing = len(a.liars)
+	}
+	a.ledger.Play(a.liars[:a.playing])
 	b, err := a.ledger.Commit()
 	if err != nil {
 		return nil, err

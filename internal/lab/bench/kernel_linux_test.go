@@ -34,7 +34,8 @@ func BenchmarkAWipeUnderTheKernel(b *testing.B) {
 			w.must(w.recruit(b.Context(), d, w.fillGuard()))
 			r := DefendReport{Lies: d.Lies}
 			w.must(r.openGame(b.Context(), &w.arena, d.Bits*3/5))
-			b.Logf("At %s the game is open, on %d messages and %d steps.", time.Now().Format(time.TimeOnly), w.arena.closed.Messages, w.arena.steps)
+			b.Logf("At %s the game is open, on %d messages and %d steps, with %d claims.",
+				time.Now().Format(time.TimeOnly), w.arena.closed.Messages, w.arena.steps, w.claims())
 
 			config, bytes, lastPart := w.thinLinks()
 			w.options.Seat, w.options.Disk = config, cache.Dir(b.TempDir())
@@ -43,6 +44,7 @@ func BenchmarkAWipeUnderTheKernel(b *testing.B) {
 			debug.FreeOSMemory()
 			harness, peak, began := residentMiB(), watchResident(), time.Now()
 			w.must(r.finishGame(b.Context(), &w.arena))
+			b.Logf("It answered after %.1f s, with %d moves due, and gave %d proofs in all.", r.ReadyS, r.Due, r.Proofs)
 			w.must(r.check(&w.arena))
 			b.ReportMetric(r.ReadyS, "answered-s")
 			b.ReportMetric(float64(r.Due), "moves-due")
@@ -94,6 +96,14 @@ func newKernelWipe(b *testing.B, name string) *kernelWipe {
 	w.wipe.ledger, w.arena.ledger = l, l
 	w.options = validator.Options{Seat: l.Seat(honestSecret), Disk: cache.Dir(b.TempDir()), Cores: 8, Log: slog.New(slog.DiscardHandler)}
 	return w
+}
+
+func (w *kernelWipe) claims() (n uint32) {
+	w.arena.ledger.Look(func(l *ledger.Ledger) {
+		e, _ := l.Epoch(w.arena.closed.Epoch)
+		n = uint32(e.Claims)
+	})
+	return n
 }
 
 // fillGuard has the first epoch confirmed and paid, and returns the second, which has just closed.

@@ -2,6 +2,7 @@ package params
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -14,5 +15,12 @@ func TestAWipedValidatorReturnsInTimeUnderTheKernelEvenIfEveryBlockClosesAnEpoch
 		if r := WorstRecovery(c, UsualHardware(), LargestState(c)); !r.Fits() {
 			t.Errorf("with close_blocks %d it takes %v of %v", c.CloseBlocks, r.Total(), r.Budget)
 		}
+	}
+}
+
+func TestAValidatorVotesOnTheWorstBlockWithinHalfASecond(t *testing.T) {
+	c := chain.ReferenceContinuous().WithKernel()
+	if c.BlockSteps = chain.MaxBlockFuel; WorstBlock(c, UsualHardware()) > time.Second/2 {
+		t.Errorf("it takes %v", WorstBlock(c, UsualHardware()))
 	}
 }

@@ -110,9 +110,19 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 	}
 	r.InboxBytes, r.State, r.Inbox = uint64(inbox), download(float64(stateBytes)), download(inbox)
 
-	execution, hashing := float64(r.Steps)*worstStepRatio*h.StepNs, float64(r.Steps)*worstHashesPerStep*h.HashNs
-	r.History = max(r.History, time.Duration(max(execution, (execution+hashing)/float64(h.Cores))))
+	r.History = max(r.History, h.commit(r.Steps))
 	return r
+}
+
+// WorstBlock is the longest from a block's sending until a validator's vote on it is back.
+func WorstBlock(c chain.Constants, h Hardware) time.Duration {
+	return h.commit(c.BlockSteps) + roundTrip
+}
+
+// commit is the time to execute so many of the costliest steps on one core, while all of them hash those.
+func (h Hardware) commit(steps uint64) time.Duration {
+	execution, hashing := float64(steps)*worstStepRatio*h.StepNs, float64(steps)*worstHashesPerStep*h.HashNs
+	return time.Duration(max(execution, (execution+hashing)/float64(h.Cores)))
 }
 
 func (h Hardware) majority() int { return h.Replicas/2 + 1 }
