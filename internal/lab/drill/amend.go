@@ -30,7 +30,9 @@ func (d *director) amend(number int) error {
 	if a.Stipend > 0 {
 		p.Terms.Defenders, p.Terms.Stipend = d.honestOwners(), a.Stipend
 	}
-	if a.ELF != nil {
+	if a.BringsKernel() {
+		err = p.InstallKernel()
+	} else if a.ELF != nil {
 		err = p.Install(a.ELF)
 		p.ClearScratch()
 	}

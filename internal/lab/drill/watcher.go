@@ -37,13 +37,14 @@ func (r *run) askWatcher(options ...client.Option) error {
 	defer following.Wait()
 	following.Go(func() {
 		var all []savedMessage
+		kernel := r.Chain.Kernel() || r.LoadPlan().AwaitsKernel
 		for b, err := range r.direct.Fork(0).Follow(r.ctx, 1, client.GameOnly()) {
 			if err != nil || len(b.Outcome.Messages) == 0 {
 				continue
 			}
 			i := rand.N(len(b.Outcome.Messages))
 			// The checker has no model of a raw guest's call, or of the verdicts on what the kernel gets before a move's own message.
-			if m := b.Outcome.Messages[i]; r.Chain.Kernel() && m.NamesAccounts() || !r.Chain.Kernel() && m.Type() != abi.Call {
+			if m := b.Outcome.Messages[i]; kernel && m.NamesAccounts() && (m.Type() != abi.Call || m.App() > 0) || !kernel && m.Type() != abi.Call {
 				all = append(all, savedMessage{b.Outcome.Epoch, b.Outcome.FirstMessage + uint32(i), m.From})
 				saved.Set(all)
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/appfile"
 	"github.com/kestrel-bridge/kestrel/guest/samples"
+	"github.com/kestrel-bridge/kestrel/internal/lab/hostile"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Under the kernel every call names an application. So the load's richest user first deploys
@@ -26,10 +29,13 @@ const usualFuel = 24_000
 // mostLimit is the most that a call lets its application take, in cents.
 const mostLimit = 1_00
 
-// ReadApps returns the image for each name, which is swap, loop, or a file that is looked for from dir.
+// ReadApps returns the image for each name, which is swap, loop, one of package hostile's, or a file that is looked for from dir.
 func ReadApps(names []string, dir string) (images [][]byte, err error) {
 	for _, name := range names {
 		image := map[string][]byte{"swap": samples.Swap(), "loop": samples.Loop()}[name]
+		if app, err := hostile.Named(name); err == nil {
+			image = app.Image(rand.New(rand.NewPCG(1, 1))).File()
+		}
 		if path := name; image == nil {
 			if !filepath.IsAbs(path) {
 				path = filepath.Join(dir, path)
@@ -82,8 +88,15 @@ func (a *author) priceCall(r *request) {
 	r.move = m
 }
 
-// deploy deploys the plan's applications, and shares the script's calls among them. A plan that has calls and names no application gets the loop.
-func (r *run) deploy(ctx context.Context) error {
+// deployment is the plan's applications on the chain. Calls are not signed until it is done.
+type deployment struct {
+	requests []*request
+	ids      []chain.AppID
+	done     chan struct{}
+}
+
+// planDeployment shares the script's calls among the plan's applications. A plan that has calls and names no application gets the loop.
+func (r *run) planDeployment() {
 	a := r.director.author
 	var calls []*request
 	for _, s := range r.director.script {
@@ -91,26 +104,62 @@ func (r *run) deploy(ctx context.Context) error {
 	}
 	images := a.Images
 	if !a.limits.Kernel() || len(images)+len(calls) == 0 {
-		return nil
+		return
 	} else if len(images) == 0 {
 		images = [][]byte{samples.Loop()}
 	}
+	r.apps = &deployment{ids: make([]chain.AppID, len(images)), done: make(chan struct{})}
 	// A swap keeps a word for each account.
 	cells := cmp.Or(a.AppCells, min(uint64(a.Accounts)/3+256, abi.HeapCells/2/uint64(len(images))))
-	ids, errs := make([]chain.AppID, len(images)), make([]error, len(images))
-	var deploying sync.WaitGroup
-	for i, image := range images {
+	for _, image := range images {
 		q := a.newRequest(call, a.user(0))
 		q.move = chain.Deploy{Image: string(image), Room: chain.Room{Cells: cells, MaxFee: math.MaxUint64}}
-		deploying.Go(func() { ids[i], errs[i] = r.deployOne(ctx, q) })
+		r.apps.requests = append(r.apps.requests, q)
+	}
+	for i, q := range calls {
+		q.app = i % len(images)
+	}
+}
+
+// deploy returns once the applications are deployed, unless the kernel is yet to come. The other requests then go on meanwhile.
+func (r *run) deploy(ctx context.Context) error {
+	switch r.planDeployment(); {
+	case r.apps == nil:
+		return nil
+	case !r.director.author.AwaitsKernel:
+		return r.deployAll(ctx)
+	}
+	r.senders.Go(func() {
+		for status, _ := r.clients[0].Status(ctx); status.GetConstants().GetBlockFuel() == 0 && wait.For(ctx, r.blockTime); {
+			status, _ = r.clients[0].Status(ctx) // It fails only once ctx has ended.
+		}
+		if err := r.deployAll(ctx); err != nil {
+			r.fail(err)
+		}
+	})
+	return nil
+}
+
+func (r *run) deployAll(ctx context.Context) error {
+	defer close(r.apps.done)
+	errs := make([]error, len(r.apps.ids))
+	var deploying sync.WaitGroup
+	for i, q := range r.apps.requests {
+		deploying.Go(func() { r.apps.ids[i], errs[i] = r.deployOne(ctx, q) })
 	}
 	deploying.Wait()
-	for i, q := range calls {
-		m := q.move.(chain.Call)
-		m.App = ids[i%len(ids)]
-		q.move = m
-	}
 	return cmp.Or(errs...)
+}
+
+// moveOf is a request's move. Under the kernel a call waits to be told its application's id.
+func (r *run) moveOf(q *request) chain.Move {
+	m, isCall := q.move.(chain.Call)
+	if !isCall || r.apps == nil {
+		return q.move
+	}
+	<-r.apps.done
+	m.App = r.apps.ids[q.app]
+	return m
 }
 
 func (r *run) deployOne(ctx context.Context, q *request) (chain.AppID, error) {

@@ -59,9 +59,9 @@ func (r *run) send(ctx context.Context, s *sending, due time.Time) {
 }
 
 func (r *run) sign(d dispatch) chain.Envelope {
-	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Reference: d.reference(), Moves: []chain.Move{d.move}}
+	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Reference: d.reference(), Moves: []chain.Move{r.moveOf(d.request)}}
 	if !d.move.Kind().Game() {
-		e.Tip = r.tip * chain.Units(d.move)
+		e.Tip = r.tip * chain.Units(e.Moves[0])
 	}
 	// A private key is its seed and its public key. To work that out again would cost as much as the signature.
 	e = e.Sign(slices.Concat(keySeed(r.seed, d.from), r.director.author.accounts[d.from].Key[:]))

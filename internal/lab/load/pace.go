@@ -39,6 +39,9 @@ type capacity struct {
 }
 
 func (p Plan) capacity(c chain.Constants) capacity {
+	if p.AwaitsKernel {
+		c.BlockFuel, c.BlockSteps = c.WithKernel().BlockFuel, c.WithKernel().BlockSteps
+	}
 	seconds, slots := time.Duration(c.BlockTime).Seconds(), c.BlockMoves
 	if p.Sybils {
 		slots /= 2

@@ -34,7 +34,9 @@ type Plan struct {
 	Sybils bool `kong:"-"`
 	// Images are the applications that Apps names.
 	Images [][]byte `kong:"-"`
-	Config `embed:""`
+	// AwaitsKernel says that an amendment will bring the kernel. The applications are deployed then, and any call that is due before waits for them.
+	AwaitsKernel bool
+	Config       `embed:""`
 }
 
 // Config is the [load] table of a scenario. Shares run from 0 to 1.

@@ -71,7 +71,7 @@ func New(p Plan, g *genesis.Genesis) (*Load, error) {
 	if last := p.Accounts - 1; last >= len(g.Accounts) || g.Accounts[last].Key != chain.KeyOf(Secret(p.Seed, last)) {
 		return nil, fmt.Errorf("the genesis does not fund %d users of seed %d; use the seed and accounts that made it", p.Accounts, p.Seed)
 	}
-	if len(p.Images) > 0 && !g.Constants.Kernel() {
+	if len(p.Images) > 0 && !g.Constants.Kernel() && !p.AwaitsKernel {
 		return nil, errors.New("the chain's guest is not the kernel, so it takes no applications")
 	}
 	l := &Load{
@@ -124,6 +124,7 @@ type run struct {
 	crowd    *crowd           // nil unless some requests have their own connections
 	gateways []gateway
 	reader   *reader
+	apps     *deployment // It is nil unless the plan has applications.
 	senders  sync.WaitGroup
 	answers  chan reply
 	inFlight map[int]chan struct{} // closed once all that a user has sent is answered

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
@@ -14,7 +15,7 @@ import (
 type Amend struct {
 	At    chain.Duration `toml:"at_s"`
 	Set   map[string]any `toml:"set"`   // keys of [chain]
-	Guest string         `toml:"guest"` // a file, or builtInGuest
+	Guest string         `toml:"guest"` // a file, builtInGuest or kernelGuest
 	// Stipend, unless it is 0, makes the honest validators defenders. The drill adds seats for them.
 	Stipend uint64 `toml:"stipend"`
 
@@ -23,7 +24,19 @@ type Amend struct {
 	Hash      string          // of that guest
 }
 
-const builtInGuest = "built-in"
+const builtInGuest, kernelGuest = "built-in", "kernel"
+
+// BringsKernel reports whether the amendment installs this release's kernel.
+func (a Amend) BringsKernel() bool { return a.Guest == kernelGuest }
+
+// amendsToKernel is asked before the document is decoded.
+func amendsToKernel(d *document) bool {
+	tables, _ := d.root["amend"].([]any)
+	return slices.ContainsFunc(tables, func(table any) bool {
+		keys, _ := table.(map[string]any)
+		return keys["guest"] == kernelGuest
+	})
+}
 
 // Roll is one [[roll]] table. It moves each node in turn to the drill's other program, and the next table moves them back.
 type Roll struct {
@@ -36,14 +49,21 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 	for i := range s.Amends {
 		a, table := &s.Amends[i], item("amend", i)
 		a.Constants = old
+		firstKernel := a.BringsKernel() && !old.Kernel()
+		if firstKernel {
+			a.Constants.Rules = max(old.Rules, chain.KernelRules)
+		}
 		if err := d.decode(member(table, "set"), a.Set, reflect.ValueOf(&a.Constants).Elem()); err != nil {
 			return err
 		}
 		if !old.Voting() && a.Constants.Voting() {
-			a.Constants = a.Constants.WithVotes()
-			_ = d.decode(member(table, "set"), a.Set, reflect.ValueOf(&a.Constants).Elem()) // What is stated holds, and has just been read.
+			a.Constants = a.Constants.WithWindowForVotes()
 		}
-		if _, stated := a.Set["block_fuel"]; !stated && old.Kernel() { // A longer window leaves less for each block.
+		if firstKernel {
+			a.Constants = a.Constants.WithKernel()
+		}
+		_ = d.decode(member(table, "set"), a.Set, reflect.ValueOf(&a.Constants).Elem()) // What is stated holds, and has just been read.
+		if _, stated := a.Set["block_fuel"]; !stated && old.Kernel() {                  // A longer window leaves less for each block.
 			a.Constants.BlockFuel = min(a.Constants.BlockFuel, a.Constants.MostBlockFuel())
 		}
 		if c := a.Constants; s.Preset == Hourly && (c.Window != s.Chain.Window || c.Continuous()) {
@@ -52,7 +72,7 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 		if err := a.Constants.MayFollow(old); err != nil {
 			return d.errorf(member(table, "set"), "%v", err)
 		}
-		if a.Guest != "" && old.Kernel() {
+		if a.Guest != "" && !a.BringsKernel() && old.Kernel() {
 			return d.errorf(member(table, "guest"), "cannot follow the kernel")
 		}
 		if err := a.readGuest(dir); err != nil {
@@ -81,6 +101,8 @@ func (a *Amend) readGuest(dir string) (err error) {
 		return nil
 	case a.Guest == builtInGuest:
 		a.ELF = guest.ELF()
+	case a.BringsKernel():
+		a.ELF = guest.Kernel()
 	case filepath.IsAbs(a.Guest):
 		a.ELF, err = os.ReadFile(a.Guest)
 	default:

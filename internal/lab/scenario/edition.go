@@ -33,7 +33,8 @@ func chainsFor(d *document, guest Guest) []chainKind {
 	}
 	editions := slices.Compact([]uint64{chain.DefaultRules, chain.ProgressRules})
 	table, _ := d.root["chain"].(map[string]any)
-	needsKernel := len(guest.Apps) > 0 || d.has("load.apps") || d.has("chain.block_fuel")
+	later := amendsToKernel(d)
+	needsKernel := !later && (len(guest.Apps) > 0 || d.has("load.apps") || d.has("chain.block_fuel"))
 	if stated, ok := table["rules"].(int64); ok {
 		editions = []uint64{uint64(max(stated, 0))}
 	} else if needsKernel || d.has("chain.vote_ticks") {
@@ -41,7 +42,7 @@ func chainsFor(d *document, guest Guest) []chainKind {
 	}
 	var kinds []chainKind
 	for _, rules := range editions {
-		if needsKernel || rules >= chain.KernelRules && !guest.Given {
+		if needsKernel || rules >= chain.KernelRules && !guest.Given && !later {
 			kinds = append(kinds, chainKind{rules, true})
 		}
 		if !needsKernel {

@@ -187,7 +187,8 @@ type Stuffing struct {
 
 // LoadPlan is the users' part of the scenario.
 func (s *Scenario) LoadPlan() load.Plan {
-	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Images: s.Images, Config: s.Load}.InPhases()
+	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Images: s.Images,
+		AwaitsKernel: slices.ContainsFunc(s.Amends, Amend.BringsKernel), Config: s.Load}.InPhases()
 }
 
 // AttackPlan is the attackers' part of the scenario.
