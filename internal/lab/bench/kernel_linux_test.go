@@ -101,7 +101,7 @@ func newKernelWipe(b *testing.B, name string) *kernelWipe {
 func (w *kernelWipe) claims() (n uint32) {
 	w.arena.ledger.Look(func(l *ledger.Ledger) {
 		e, _ := l.Epoch(w.arena.closed.Epoch)
-		n = uint32(e.Claims)
+		n = e.Claims
 	})
 	return n
 }
