@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"os"
 	"regexp"
@@ -14,15 +15,15 @@ func TestEveryReleaseThatHadAKernelHasLeftItsBuild(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const lastWithNone = "fb3032d8"
-	for _, heading := range regexp.MustCompile(`(?m)^## (\S+)`).FindAllSubmatch(changelog, -1) {
+	const lastWithNone = "0.3.0"
+	for _, heading := range regexp.MustCompile(`(?m)^## (\S+)(.*)`).FindAllSubmatch(changelog, -1) {
 		release := string(heading[1])
 		if release == lastWithNone {
 			return
 		}
 		build, err := released.ReadFile("released/" + release + ".elf")
-		if release != "Unreleased" && (err != nil || !IsKernel(sha256.Sum256(build))) {
-			t.Errorf("chains that run the kernel of %[1]s would count as raw guests; run git show %[1]s:guest/kernel.elf >guest/released/%[1]s.elf", release)
+		if !bytes.Contains(heading[2], []byte("unreleased")) && (err != nil || !IsKernel(sha256.Sum256(build))) {
+			t.Errorf("chains that run the kernel of %[1]s would count as raw guests; copy its guest/kernel.elf to guest/released/%[1]s.elf", release)
 		}
 	}
 	t.Errorf("the changelog has no heading for %s, so this test cannot tell which releases had a kernel", lastWithNone)
