@@ -103,3 +103,20 @@ func TestHoldsBackItsVoteWhileTheGuestHasMadeMoneyButKeepsWhatItsBudgetsNeed(t *
 		w.expectMetrics(p, "uncovered_cents 594")
 	})
 }
+
+// A dispute takes no tokens, so the bucket alone would let the validator hold back until the game's end had emptied it.
+func TestHoldsBackNoVoteForAWholeDispute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldOf(t, guesttest.Minting(), voting)
+		w.startAfresh()
+		w.offer(firstUser, chain.Deposit{To: w.key(firstUser), Amount: 1})
+		w.blocks(3)
+		w.lieInTheNewestGame(1, 5)
+		for w.progress().confirmed == 0 {
+			w.block()
+		}
+		if full := w.genesis.Constants.WaitBucket().Tokens(0); w.tokens() != full {
+			w.Errorf("it has %d tokens of %d", w.tokens(), full)
+		}
+	})
+}
