@@ -1,8 +1,8 @@
 # Settling by votes, with a bucket of waiting
 
-[A second reading](attacking-votes.md) has since added the checker's model and drills, and mended two faults.
+[A second reading](attacking-votes.md) has since added the checker's model and drills, and mended two faults. [A later entry](absentees-and-newcomers.md) changes the rules for disputes and new seats.
 
-**State:** built, and off unless `vote_ticks` is set, which only a trial may do. [docs/votes.md](../docs/votes.md) has the rules. The last section here says what is missing.
+**State:** every continuous chain of edition 5 votes. An hourly one never does: it has no agreements to replace, and its users chose a window's wait. [docs/votes.md](../docs/votes.md) has the rules. The last section here says what is missing.
 
 ## The problem
 
@@ -105,6 +105,13 @@ Another is for the plan to end the wait after a power cut early. **Buckets may b
 
 The hostile rows are one strategy, and no proof of the worst. The graces differ only for a slow seat, and for one that pretends to be slow. Wherever a short grace has the short wait, the seat has lost its veto. Safety comes first, so 30.
 
+Two drills on real processes agree with that. Each had the reference's window and budgets, blocks of 0.2 s, five withdrawals a second for 1,200 blocks, and one seat that voted 10 blocks late. They ran once, side by side.
+
+| grace | blocks from a close to its payout | the slow seat |
+|---|---|---|
+| 30 | 11 in the median epoch, and 12 at most | It was waited for in every epoch. |
+| 4 | the same until block 930, and then 1 to 3 | It lost its veto then, after what would be 31 minutes. The simulation says 27. |
+
 **No rule gives the short grace's waits with the long one's safety.** Take a seat that has said nothing 10 s after a close, while all others have signed. If it is honest and slow, they may all be lying, and paying is a theft.
 If it is hostile or broken, paying is right. The ledger sees the same in both cases. I tried these ways around that:
 
@@ -148,16 +155,7 @@ A vote makes the longest backing 2.2 KB longer. So a connection that does not ha
 
 ## What is not built, and where to go on
 
-1. **The checker's model,** to be written from docs/votes.md alone. `kestrel sim`, the drills, scenarios' stand-ins and `kestrel attack` know no votes either: no liar of theirs signs one.
-   Then the scenarios `broken-seats` and its counterweight, and an hour of attack by someone else. Votes stay off until those are done.
-2. **Showing who delays.** `Seats` gives each seat's late ticks, spent tokens and reach, a withdrawal's outlook names the seats that it awaits, and a validator has the metric `bucket_drained`.
-   `kestrel status`, the explorer, alerts, `unbond`, `safe-to-stop` and the runbook have nothing. The validator's `silent_ticks` still goes by connections.
-3. **"Nobody waits" at a join or a leave is not met.** A seat with fresh money starts full, so users wait while its validator catches up. Starting every seat empty would mend that, and would leave a newcomer with no veto for its first 430 ticks.
-   A resigned seat is waited for until it is vacated, so its validator must run until then.
-4. **The bound on the wait** has no row for tallies. Liars who rekey in every block can add about 270 KB to it while 19 epochs are pending, and the estimate of slow blocks leaves that out.
-   The Spin model of the work list has claims and no votes, which take the same path.
-5. **A seat that comes back with an empty bucket** is promised nothing until it holds 260 tokens. Under its full budgets it may never get there.
-6. **The brake is short:** about 70 s, where withholding an endorsement gave a window. A chain whose bucket is near the least has none.
-7. **Amendments and lapses** are in the ledger's tests, and in no model. Nor are several honest seats that take turns.
-8. **The default:** a grace of 30, or the largest that a short window allows, with `close_blocks` 1. Presence and endorsements then serve only older editions.
-9. **The offer.** A vote on an open epoch would be a run whose last inbox is not yet committed.
+1. **A seat that comes back with an empty bucket** is promised nothing until that is full. Under its full budgets it may never get there.
+2. **The brake is short:** about 70 s, where withholding an endorsement gave a window. [Four ways to lengthen it](absentees-and-newcomers.md#the-brake-stays-short) were weighed.
+3. **A dormant seat costs one more window** when its chain is amended to votes, since every bucket starts full. Starting it empty could outvote an honest seat that is about to come back.
+4. **The offer.** A vote on an open epoch would be a run whose last inbox is not yet committed.

@@ -55,7 +55,7 @@ func (f *follower) weighEscrow(truths []*truth) (covered bool) {
 		f.uncovered = max(owed, a.Escrow) - a.Escrow
 	}
 	if f.uncovered = max(f.uncovered, a.Shortfall); f.uncovered > 0 && last == 0 {
-		f.log.Error("ALARM: Kestrel owes more than the escrow holds, so no epoch is endorsed", "by", phrase.Dollars(f.uncovered))
+		f.log.Error("ALARM: Kestrel owes more than the escrow holds, so this validator delays each payout for as long as it safely can", "by", phrase.Dollars(f.uncovered))
 	}
 	return known && f.uncovered == 0
 }
