@@ -57,7 +57,7 @@ type Move struct {
 	Move chain.Move
 }
 
-// Key is the same for two moves just if a pool keeps only one of them.
+// Key differs for any two moves that a pool can keep together.
 func (m Move) Key() string {
 	var w wire.Writer
 	w.U64(m.Call.Term.Nonce)
@@ -67,6 +67,9 @@ func (m Move) Key() string {
 		w.B32(m.Seat)
 	} else {
 		chain.NameOf(m.Move).Write(&w)
+	}
+	if tally, ok := m.Move.(chain.Tally); ok {
+		w.U64(tally.Vote.Last()) // A seat has two slots for votes.
 	}
 	return string(w)
 }

@@ -167,4 +167,8 @@ func TestAnOldVoteCannotKeepOutOneOnEveryClosedEpoch(t *testing.T) { // bug 3203
 	if lane := b.block(votingList()); len(lane.Votes) != 2 || lane.Votes[1].Move.(chain.Tally).Vote.Last() != 2 {
 		t.Errorf("the lane has the votes %+v", lane.Votes)
 	}
+	// The links carry one move for each key. A vote that was reported and never sent would hold up every tick.
+	if sent := sentOf[Move](b); len(sent) != 2 || sent[0].Key() == sent[1].Key() {
+		t.Errorf("it has flooded %d votes, or both under one key", len(sent))
+	}
 }
