@@ -36,7 +36,7 @@ func (c Constants) slowBlocks(b Bounds, linkRate, commitShare, sharePerMB float6
 	block := time.Duration(c.BlockTime).Seconds()
 	// Though no move is made, a call waits for a commit, and its round takes the clock, the trips between replicas and each seat's first credit.
 	least := block*commitShare + max(block*5/8, 0.024) + block*0.11 + MaxProofSize*float64(c.Seats)/linkRate
-	least += c.tallyBytes(b.PendingEpochs) * (2*floods/linkRate + block*sharePerMB/1e6)
+	least += c.tallyBytes(b.PendingEpochs) * (3*floods/linkRate + block*sharePerMB/1e6)
 	// A tick needs a round in every two blocks. If those leave less than half a block to spare, rounds are late with no move at all.
 	d := delays{Constants: c, block: block, linkRate: linkRate, perByte: block * sharePerMB / 1e6, cost: max(2*block-least, block/2)}
 	ticks := float64(c.untilClose() + c.Window + b.StallTicks + b.CatchUpTicks + b.SendTicks)
@@ -49,7 +49,7 @@ func (c Constants) slowBlocks(b Bounds, linkRate, commitShare, sharePerMB float6
 	return uint64(math.Ceil(min(max(blocks-full, 0), 1<<48)))
 }
 
-// tallyBytes is the most that votes add to each block. They take no room in the lane, but they are committed, and twice as many can be flooded.
+// tallyBytes is the most that votes add to each block. They take no room in the lane, but they are committed, and three times as many can be flooded.
 // Seats that rekey in every block can each have a tally of their own, on every pending epoch.
 func (c Constants) tallyBytes(pending uint64) float64 {
 	if !c.Voting() {

@@ -35,10 +35,11 @@ type Seat struct {
 	rebacked bool    // A line has sent a backing since the queue was last put in order; see twins.go.
 	called   bool    // It has had a line to this replica.
 
-	namedUntil time.Duration // Reports name it as connected until then.
-	endorsedIn int           // An endorsement of one of its lines was last checked in this round.
-	votedIn    int           // The same goes for a vote.
-	provedIn   int           // It last proved a page in this round.
+	namedUntil  time.Duration // Reports name it as connected until then.
+	endorsedIn  int           // An endorsement of one of its lines was last checked in this round.
+	votedIn     int           // The same goes for a vote that the call can check,
+	uncheckedIn int           // and for any other.
+	provedIn    int           // It last proved a page in this round.
 }
 
 // Line is one playing connection.

@@ -68,7 +68,7 @@ func (h *Hearer) BeginTurns(seats []*Seat) {
 	common := sync.OnceValue(h.commonTurn)
 	for _, s := range seats {
 		h.takeEndorsement(s)
-		h.takeVote(s)
+		h.takeVotes(s)
 		if s.turn.round == h.round.number {
 			h.extend(s)
 		} else if line := h.lineFor(s, common); line != nil {

@@ -7,10 +7,10 @@ import (
 )
 
 // A seat that is late with its votes loses its veto, so a vote needs the guarantee that a claim has, and travels as one does.
-// Each seat has two slots for votes in each call. What fills them is pooled, flooded and reported, so a tick holds it.
+// Each seat has three slots for votes in each call. What fills them is pooled, flooded and reported, so a tick holds it.
 //
 // A vote is not asked for, since it comes with the backing, which is sooner than the claim can. It travels as a tally with one signer.
-// A liar can cost a round only two signatures' checks, and two small messages on each link.
+// A liar can cost a round only three signatures' checks, and three small messages on each link.
 
 // voteSlot returns the slot that a seat's vote would fill, if that is open and the call wants the vote.
 func (h *Hearer) voteSlot(owner chain.Key, vote chain.Vote) (worklist.Slot, bool) {
@@ -18,7 +18,7 @@ func (h *Hearer) voteSlot(owner chain.Key, vote chain.Vote) (worklist.Slot, bool
 	if !seated || h.call.Votes == nil {
 		return worklist.None, false
 	}
-	slot := h.call.VoteOf(seat, vote.Last())
+	slot := h.call.VoteOf(seat, h.call.Votes.KindOf(vote))
 	return slot, h.open(slot) && h.call.Votes.Wants(seat, vote)
 }
 
@@ -35,14 +35,26 @@ func (h *Hearer) poolVote(owner chain.Key, m chain.Tally, source uint8) bool {
 	return true
 }
 
-// takeVote takes the vote that goes furthest among a seat's lines. A wrong one is forgotten, so that a twin's is tried in the next round.
-func (h *Hearer) takeVote(s *Seat) {
-	if h.call.Votes == nil || s.votedIn == h.round.number || !h.plays(s) {
+// takeVotes takes at most two of a seat's votes in a round, so that one which the ledger may refuse keeps out none that it will take.
+func (h *Hearer) takeVotes(s *Seat) {
+	if h.call.Votes != nil && h.plays(s) {
+		h.takeVote(s, true, &s.votedIn)
+		h.takeVote(s, false, &s.uncheckedIn)
+	}
+}
+
+// takeVote takes the vote that goes furthest among a seat's lines, of those that the call can check or of the rest.
+// A wrong one is forgotten, so that a twin's is tried in the next round.
+func (h *Hearer) takeVote(s *Seat, checked bool, takenIn *int) {
+	if *takenIn == h.round.number {
 		return
 	}
 	var best *seatwire.SignedVote
 	for _, l := range s.lines {
 		signed := &l.backing.Vote
+		if checked == (h.call.Votes.KindOf(signed.Vote) == worklist.UncheckedVote) {
+			continue
+		}
 		if _, wanted := h.voteSlot(s.Owner, signed.Vote); wanted && (best == nil || signed.Last() > best.Last()) {
 			best = signed
 		}
@@ -50,7 +62,7 @@ func (h *Hearer) takeVote(s *Seat) {
 	if best == nil {
 		return
 	}
-	s.votedIn = h.round.number
+	*takenIn = h.round.number
 	if !h.poolVote(s.Owner, chain.Tally{Vote: best.Vote, Signers: []chain.Signer{{Signature: best.Signature}}}, 0) {
 		*best = seatwire.SignedVote{}
 	}

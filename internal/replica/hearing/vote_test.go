@@ -55,7 +55,7 @@ func TestAVoteIsPooledFloodedAndReportedOnceInEachCallUntilTheLedgerHasIt(t *tes
 	l := b.connectSigned(votingFor(1))
 	b.pass(20 * ms)
 	b.must(l.Back(votingFor(2)))
-	if b.untilDone(); !b.round.named.has(b.call.VoteOf(0, 1)) || b.round.named.has(0) {
+	if b.untilDone(); !b.round.named.has(b.call.VoteOf(0, worklist.ShortVote)) || b.round.named.has(0) {
 		t.Errorf("it reports %x", b.round.named)
 	}
 	b.called(2, list)
@@ -70,7 +70,7 @@ func TestAVoteIsPooledFloodedAndReportedOnceInEachCallUntilTheLedgerHasIt(t *tes
 
 func TestNoTickLeavesOutAVoteThatAMajorityHasReported(t *testing.T) {
 	b := leading(t, votingList())
-	b.reportDone(threePeers, b.call.VoteOf(0, 2))
+	b.reportDone(threePeers, b.call.VoteOf(0, worklist.WholeVote))
 	b.voteFromPeer(CallID{b.followed().Term, 9}, votingFor(2))
 	if b.pass(20 * ms); b.block(votingList()).Tick {
 		t.Fatal("a block is a tick without it")
@@ -87,7 +87,7 @@ func TestALateVoteHoldsUpNoRound(t *testing.T) {
 	b.called(1, votingList())
 	b.pass(b.Timing.Claims + 40*ms)
 	b.connectSigned(votingFor(2))
-	if b.untilDone(); b.round.named.has(b.call.VoteOf(0, 2)) || len(b.floodedVotes()) != 1 {
+	if b.untilDone(); b.round.named.has(b.call.VoteOf(0, worklist.WholeVote)) || len(b.floodedVotes()) != 1 {
 		t.Errorf("it reports %x, and has flooded %v", b.round.named, b.floodedVotes())
 	}
 }
@@ -109,7 +109,7 @@ func TestATwinInAnotherHistoryCannotUseUpTheSlot(t *testing.T) {
 }
 
 func TestOnlyAVoteByThePresentKeyIsTaken(t *testing.T) {
-	b, forged := newTable(t), votingFor(3)
+	b, forged := newTable(t), votingFor(2)
 	forged.Vote.Signature[0]++
 	b.called(1, votingList())
 	twin, _ := b.connectSigned(votingFor(2)).seat.Connect(1)
@@ -170,5 +170,31 @@ func TestAnOldVoteCannotKeepOutOneOnEveryClosedEpoch(t *testing.T) { // bug 3203
 	// The links carry one move for each key. A vote that was reported and never sent would hold up every tick.
 	if sent := sentOf[Move](b); len(sent) != 2 || sent[0].Key() == sent[1].Key() {
 		t.Errorf("it has flooded %d votes, or both under one key", len(sent))
+	}
+}
+
+// The ledger refuses each of these, though it agrees with the call where they meet.
+func TestAVoteThatTheCallCannotCheckKeepsOutNoOther(t *testing.T) { // bug 3360
+	for name, misled := range map[string]seatwire.Backing{
+		"it goes further": votingFor(3),
+		"it begins later": votingFor(2, func(v *chain.Vote) { v.First, v.Epochs = 2, v.Epochs[1:] }),
+	} {
+		for _, epochs := range []byte{1, 2} { // A slow seat's vote is never on all.
+			for _, fromPeer := range []bool{false, true} {
+				b := leading(t, votingList())
+				if fromPeer {
+					b.voteFromPeer(b.followed(), misled)
+				} else {
+					b.connectSigned(misled)
+				}
+				b.pass(20 * ms)
+				b.connectSigned(votingFor(epochs))
+				b.pass(20 * ms)
+				votes := b.block(votingList()).Votes
+				if len(votes) != 2 || len(votes[1].Move.(chain.Tally).Vote.Epochs) != int(epochs) {
+					t.Errorf("%s, from a peer %v: the lane has the votes %+v", name, fromPeer, votes)
+				}
+			}
+		}
 	}
 }

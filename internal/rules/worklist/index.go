@@ -6,7 +6,7 @@ import (
 )
 
 // Slot numbers what a list asks for, in the same way at every replica: first a claim from each of its
-// seats, then two votes from each if the chain has votes, then the due nodes of each game, and last the pages.
+// seats, then a vote of each kind from each if the chain has votes, then the due nodes of each game, and last the pages.
 type Slot int32
 
 // None is no slot.
@@ -47,7 +47,7 @@ func NewIndex(l *List) *Index {
 		x.questions = append(x.questions, question{chain.Name{Kind: chain.KindClaim}, None, Slot(i)})
 	}
 	if l.Votes != nil {
-		for range 2 * len(l.Seats) {
+		for range int(voteKinds) * len(l.Seats) {
 			x.questions = append(x.questions, question{chain.Name{Kind: chain.KindTally}, None, x.Len()})
 		}
 	}

@@ -58,7 +58,7 @@ func laterPayouts(l *ledger.Ledger, oldest Payout) (later []Payout) {
 }
 
 // Wants reports whether a vote would take a seat further, as far as the list can tell. A vote may go beyond the list's epochs,
-// but must agree with it where they meet. Otherwise a validator that is stuck in another history could use up its twin's slot.
+// but must agree with it where they meet.
 func (v *Votes) Wants(seat Slot, vote chain.Vote) bool {
 	if !vote.Valid() || vote.Last() <= v.Voters[seat].Reach || vote.First > v.closed() {
 		return false
@@ -74,16 +74,32 @@ func (v *Votes) Wants(seat Slot, vote chain.Vote) bool {
 	return true
 }
 
-// VoteOf returns the slot for a vote of the seat with an index, up to an epoch. The list must have Votes.
-//
-// Each seat has two. One is for a vote on all the list's closed epochs, and the other for any shorter one. With only one,
-// whoever has held back a seat's old votes could fill it with those, call after call, and so keep the seat late.
-func (x *Index) VoteOf(seat Slot, last uint64) Slot {
-	slot := Slot(len(x.Seats)) + 2*seat
-	if last < x.Votes.closed() {
-		slot++
+// VoteKind says which of a seat's slots a vote can fill. Whoever holds one of the seat's paths can fill a slot with an
+// old vote, call after call. So no vote shares a slot with one that would take the seat less far, or that the ledger may refuse.
+type VoteKind int
+
+// The list has checked all that the ledger will of the first two kinds, which begin at the oldest pending epoch.
+const (
+	WholeVote     VoteKind = iota // It is on all the pending epochs.
+	ShortVote                     // It is on fewer.
+	UncheckedVote                 // It begins at another epoch, or goes beyond the list's.
+	voteKinds
+)
+
+// KindOf does not say whether the list wants the vote.
+func (v *Votes) KindOf(vote chain.Vote) VoteKind {
+	switch {
+	case vote.First != v.Confirmed+1, vote.Last() > v.closed():
+		return UncheckedVote
+	case vote.Last() < v.closed():
+		return ShortVote
 	}
-	return slot
+	return WholeVote
+}
+
+// VoteOf returns the slot for a vote of the seat with an index. The list must have Votes.
+func (x *Index) VoteOf(seat Slot, kind VoteKind) Slot {
+	return Slot(len(x.Seats)) + Slot(voteKinds)*seat + Slot(kind)
 }
 
 func (v *Votes) closed() uint64 { return v.Confirmed + uint64(len(v.Pending)) }
