@@ -138,6 +138,15 @@ func (h *honest) sendStale(s *state) {
 	}
 }
 
+// sendRefused fills the seat's slot with a vote that it signed for another history. Its claim goes all the same.
+func (h *honest) sendRefused(s *state) {
+	if s.sent.left == 0 {
+		if h.send(s); s.sent.left > 0 {
+			s.sent.votes = -1
+		}
+	}
+}
+
 func (h *honest) arrive(s *state) {
 	if s.sent.claim > 0 {
 		h.claimTruth(s, s.sent.claim-1)
@@ -212,6 +221,9 @@ func (h *honest) successors(s state, spent uint64) {
 	try(h.send)
 	if h.without == "two slots for votes" {
 		try(h.sendStale)
+	}
+	if h.without == "a slot apart for unchecked votes" {
+		try(h.sendRefused)
 	}
 	if s.sent.left > 0 {
 		try(h.arrive) // It may be quicker than is promised.
