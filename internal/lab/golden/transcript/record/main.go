@@ -30,6 +30,9 @@ func main() {
 	var seed uint64
 	for edition := range uint64(chain.KnownRules + 1) {
 		for mode, modeName := range modeNames {
+			if c := constants(edition, mode); c.Voting() && mode < pipelined {
+				continue // Votes need a pipeline.
+			}
 			for _, plot := range plots {
 				seed++
 				w := newWorld(seed, constants(edition, mode), uint32(seed+edition)%(abi.RefundContract+1))
@@ -55,7 +58,10 @@ func write(name string, value any) {
 	must(os.WriteFile(name, data.Bytes(), 0o644))
 }
 
-const bond = 1000
+const (
+	bond         = 1000
+	votingWindow = 14 // It leaves room for a grace of 3.
+)
 
 // constants are small, so that every limit is met within some hundreds of blocks.
 func constants(edition uint64, mode int) chain.Constants {
@@ -77,6 +83,10 @@ func inMode(c chain.Constants, mode int) chain.Constants {
 	if mode >= pipelined {
 		c.PipelineTicks = 3
 		c.RecordEpochs = max(c.RecordEpochs, c.Window/c.CloseBlocks+1+c.Bounds().PendingEpochs)
+	}
+	if c.Voting() && c.Pipelined() {
+		c.Window, c.DormantTicks, c.LapseTicks = votingWindow, votingWindow, 4*votingWindow
+		c = c.WithVotes()
 	}
 	return c
 }

@@ -83,8 +83,8 @@ func stuckRepair(w *world) {
 func leap(w *world) {
 	w.play(calm, 25)
 	w.announce(func(t *chain.Terms) {
-		t.Constants = inMode(t.Constants, pipelined)
 		t.Constants.Rules = chain.KnownRules
+		t.Constants = inMode(t.Constants, pipelined)
 	})
 	w.play(calm, 60)
 }

@@ -249,6 +249,10 @@ func (w *world) agree(o odds) {
 	if epoch == w.OpenEpoch() || !w.chance(o.agree) || !w.Constants().Continuous() && !w.chance(5) {
 		return
 	}
+	if w.Played().Voting() {
+		w.vote(epoch, o)
+		return
+	}
 	m := chain.Agreement{Epoch: epoch, Span: w.history(w.truth(epoch, o)).Span(0, w.Constants().TraceBits)}
 	for _, seat := range w.Seats() {
 		if w.absent == honest || seat.Account != w.absent || !seat.Dormant(w.Played()) {
@@ -256,4 +260,18 @@ func (w *world) agree(o odds) {
 		}
 	}
 	w.lead(m)
+}
+
+// vote has every seat but the absent one vote for the truth from an epoch on, and offers to settle that epoch.
+func (w *world) vote(first uint64, o odds) {
+	vote := chain.Vote{First: first, Start: w.ConfirmedState()}
+	for epoch := first; epoch < w.OpenEpoch(); epoch++ {
+		vote.Epochs = append(vote.Epochs, chain.VotedEpoch{Inputs: w.InputsOf(epoch), End: w.truth(epoch, o)})
+	}
+	for _, seat := range w.Seats() {
+		if w.absent == honest || seat.Account != w.absent {
+			w.lead(chain.Tally{Vote: vote, Signers: []chain.Signer{{Seat: seat.Account, Signature: vote.Sign(w.ID(), secrets[seat.Playing])}}})
+		}
+	}
+	w.lead(chain.Settlement{Epoch: first, End: vote.Epochs[0].End})
 }
