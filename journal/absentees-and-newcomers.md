@@ -67,6 +67,8 @@ At the reference constants I estimate up to 17 tokens beyond the cover, which is
 I first blamed the formula, which counts one close in each period and not in each spacing. With the larger allowance the search failed just the same.
 So each seat now has two slots, and a vote on every closed epoch has one to itself. It then travels exactly as a claim does, which `proofs/worklist.pml` already covers. A Spin model with one shared slot needs five blocks, and did not finish in 200 s.
 
+My first version stopped ticks. The links carry one move for each key, and both votes had the same. So a follower reported a vote that it never sent, and the leader waited for it. No unit test saw that, and two drills failed with `no_ticks`. The key now names the vote's last epoch.
+
 ## Bug 3202: seats that prove no page
 
 The leader asked three seats at random for an epoch's early pages, and passing is free. With 199 such seats, nearly every payout came a block late.
@@ -88,7 +90,7 @@ No application can make money, and new chains for real money have the kernel. An
 ## What the models now cover
 
 `proofs/votes` gained both waits after a restore, amendments, lapses, newcomers, honest seats that take turns, and disputes around a broken seat. It plants 29 errors, and catches each. Its largest usual search has 4.1 million states.
-SWEEP
+All 24 searches of `-sweep 2` hold, in up to 25.9 million states. Those with three or four pending epochs were not repeated, apart from the one in the usual run.
 My first two accountings of "a whole window" were wrong. One let two budgets fall in one window, and one counted a thief's ticks twice. Neither changed a rule.
 
 A wait after an outage that runs out fills the buckets at its end. So a dead seat is full again, until the next game empties it. On a busy chain that takes at most 30 ticks, and on a quiet one it costs one more withdrawal a window.
