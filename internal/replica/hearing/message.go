@@ -68,8 +68,9 @@ func (m Move) Key() string {
 	} else {
 		chain.NameOf(m.Move).Write(&w)
 	}
-	if tally, ok := m.Move.(chain.Tally); ok {
-		w.U64(tally.Vote.Last()) // A seat has two slots for votes.
+	if tally, ok := m.Move.(chain.Tally); ok { // A vote's first and last epochs decide which of its seat's slots it fills.
+		w.U64(tally.Vote.First)
+		w.U64(tally.Vote.Last())
 	}
 	return string(w)
 }

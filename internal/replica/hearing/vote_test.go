@@ -194,6 +194,9 @@ func TestAVoteThatTheCallCannotCheckKeepsOutNoOther(t *testing.T) { // bug 3360
 				if len(votes) != 2 || len(votes[1].Move.(chain.Tally).Vote.Epochs) != int(epochs) {
 					t.Errorf("%s, from a peer %v: the lane has the votes %+v", name, fromPeer, votes)
 				}
+				if sent := sentOf[Move](b); len(sent) != 2 || sent[0].Key() == sent[1].Key() {
+					t.Errorf("%s: it has flooded %d votes, or both under one key", name, len(sent))
+				}
 			}
 		}
 	}
