@@ -27,3 +27,7 @@ The runbook's procedures were followed once, in one run on real processes: five 
 | A second seat joins, and its owner names its key 12 s after the bond. | **One epoch waited 8 blocks.** The chain was younger than the grace, so the seat had missed no overdue vote, and was filled with no vote at all. A joining seat now needs a vote. |
 | The first seat unbonds, and is stopped once `safe-to-stop --successor` agrees, 300 blocks later. | Every epoch was paid 1 block after its close: 329 of the run's 330. No alert about a seat stood afterwards. |
 | Both validators of the remaining seat are frozen. | `SeatDelaysWithdrawals` and `SeatHasNoValidator` fired after 38 s, and `BucketBelowBudgets` after 88 s. |
+
+Joins were then run again, and three of four still cost one to three blocks. The first guess was that the newcomers took the shared cores, and two joins on a core of their own cost nothing, which seemed to confirm it.
+But two of four more joins each made three blocks with no tick, and a change of leader. A newcomer sends two votes in one call, and in that build the links flooded only one vote of a seat, so the leader lacked one that a majority had reported.
+With that mended, four joins on the shared cores cost nothing: each of 31 epochs was paid 1 block after its close.
