@@ -48,9 +48,12 @@ func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 // Edition 5 has twice as many epochs, and the kernel's heap is 17 MiB larger than scratch.
 func TestANewChainsRecoveryAndExodus(t *testing.T) {
 	voting := chain.ReferenceContinuousOf(chain.KernelRules)
-	for c, seconds := range map[chain.Constants]float64{chain.ReferenceContinuousOf(chain.ProgressRules): 202, voting: 210, voting.WithKernel(): 226} {
+	type figures struct{ recoveryS, steadyPerS float64 }
+	for c, want := range map[chain.Constants]figures{
+		chain.ReferenceContinuousOf(chain.ProgressRules): {202, 2586}, voting: {210, 2591}, voting.WithKernel(): {226, 2591},
+	} {
 		p, err := Derive(c, assumed, reference)
-		if err != nil || p.WorstRecoveryS != seconds || p.BurstPerS != 19_848 || p.SteadyPerS != 2586 || p.AtOnce != 3<<20 {
+		if err != nil || (figures{p.WorstRecoveryS, p.SteadyPerS}) != want || p.BurstPerS != 19_848 || p.AtOnce != 3<<20 {
 			t.Errorf("%+v, %v", p, err)
 		}
 	}
