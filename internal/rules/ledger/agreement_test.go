@@ -41,7 +41,11 @@ func signed(e chain.Endorsement, seats ...chain.Account) chain.Entry {
 
 func (s story) span() chain.Span { return s.history().Span(0, s.bits) }
 
+// agree has some seats sign a story of the oldest pending epoch. Under votes, the next block then ends with the settlement that is due.
 func (w *world) agree(s story, seats ...chain.Account) chain.Entry {
+	if w.settling = w.Played().Voting(); w.settling {
+		return w.tally(w.ballot(w.ConfirmedEpoch()+1, s), seats...)
+	}
 	return signed(w.Endorsement(s.span()), seats...)
 }
 

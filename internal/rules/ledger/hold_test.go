@@ -104,7 +104,7 @@ func TestARiseOfTheFeeIsKnownThoughAnEarlierReleaseWroteTheSnapshot(t *testing.T
 // Bug 2072.
 func TestOnlyAnUnstakeMovesTheDateOfWhatIsUnbonding(t *testing.T) {
 	c := early()
-	c.Rules, c.UnbondBlocks = chain.DefaultRules, 150
+	c.Rules, c.UnbondBlocks = chain.ProgressRules, 150 // An agreement burns its bond.
 	returned := func(w *world, amount, due uint64) {
 		t.Helper()
 		if b := w.until(func(o *chain.Outcome) bool { return len(o.Returns) > 0 }); b.Height != due || b.Outcome.Returns[0].Amount != amount {
@@ -197,7 +197,7 @@ func TestAnOlderEditionLeavesACloseForARepairThatKeepsDebts(t *testing.T) {
 }
 
 func repairedUnderTraffic(t *testing.T, rules uint64) *world {
-	c := newest()
+	c := lastAgreeing()
 	c.Rules, c.RecordEpochs = rules, 200
 	w := disputing(t, c, 1)
 	minted, thiefs := outbox(1, accepted(1, 3*funds+10))

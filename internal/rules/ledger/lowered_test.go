@@ -26,7 +26,7 @@ func TestALowerBondDisarmsNoSeatWhileTheOldOneIsPlayed(t *testing.T) { // bug 21
 func TestAfterTheWindowIsShortenedNoRecordWaitsForTheOldOne(t *testing.T) { // bug 2103
 	c := early()
 	short := c.Window
-	c.Rules, c.RecordEpochs, c.Window, c.DormantTicks = chain.DefaultRules, 1, 150, 150
+	c.Rules, c.RecordEpochs, c.Window, c.DormantTicks = chain.ProgressRules, 1, 150, 150 // No later edition lets record_epochs be so low.
 	w := newWorld(t, c)
 	agree := func() {
 		s := anyStory('t')

@@ -35,7 +35,7 @@ func TestTheOlderStateIsKeptWhileASeatMayBeFetchingIt(t *testing.T) {
 		"an earlier edition counts only ticks": {rules: chain.ClearingRules, needed: true, kept: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newest()
+			c := lastAgreeing()
 			c.Rules = test.rules
 			w, truth := newWorld(t, c), anyStory('t')
 			agree := func() {

@@ -11,6 +11,16 @@ import (
 func newest() chain.Constants {
 	c := early()
 	c.Rules, c.RecordEpochs, c.PipelineTicks = chain.DefaultRules, 64, 4
+	if c.Voting() {
+		c.VoteTicks = grace
+	}
+	return c
+}
+
+// lastAgreeing is newest in the last edition that has rolls of absent seats, and agreements.
+func lastAgreeing() chain.Constants {
+	c := newest()
+	c.Rules, c.VoteTicks = chain.ProgressRules, 0
 	return c
 }
 
@@ -45,7 +55,7 @@ func (w *world) gameAfter(id uint64, s story) uint64 {
 
 // Bug 2105. The seat named liar is honest here, and has had its playing key stolen.
 func TestASeatWithABondAndAFreshKeyCanClaim(t *testing.T) {
-	w, truth := newWorld(t, newest()), anyStory('t')
+	w, truth := newWorld(t, lastAgreeing()), anyStory('t')
 	w.closeOne()
 	w.expect(chain.OK, liar, anyStory('x').claim(1))
 	w.try(w.entry(liar, anyStory('y').claim(1)))
@@ -186,7 +196,7 @@ func TestAStakeUndoesAResignation(t *testing.T) {
 // Bug 2109.
 func TestASeatDoesNotOutlastTheReturnOfItsStake(t *testing.T) {
 	for _, withLostPlace := range []bool{false, true} {
-		c := newest()
+		c := lastAgreeing()
 		c.UnbondBlocks = 3 * c.Window
 		w, truth := newWorld(t, c), anyStory('t')
 		if withLostPlace {
@@ -208,7 +218,7 @@ func TestASeatDoesNotOutlastTheReturnOfItsStake(t *testing.T) {
 }
 
 func TestASeatThatGoesWithItsStakeWakesTheDormant(t *testing.T) {
-	w := newWorld(t, newest())
+	w := newWorld(t, lastAgreeing())
 	w.closeOne()
 	w.miss(liarSeat, w.Constants().DormantTicks+1)
 	w.last(chain.OK, w.roll(liarSeat), w.entry(honest, chain.Unstake{Amount: bond}))

@@ -38,17 +38,17 @@ func TestANewFeeCostsNoSecondDispute(t *testing.T) { // bug 2066
 }
 
 func TestNoOtherGameIsPendingBesideTheOldOne(t *testing.T) {
-	third := newest()
+	third := lastAgreeing()
 	third.Rules = chain.ClearingRules
 	for name, s := range map[string]struct {
 		from   chain.Constants
 		change func(*chain.Terms)
 	}{
-		"window":         {newest(), func(t *chain.Terms) { t.Constants.Window++; t.Constants.DormantTicks++ }},
-		"bond":           {newest(), func(t *chain.Terms) { t.Constants.Bond-- }},
-		"quota":          {newest(), func(t *chain.Terms) { t.Constants.ClaimQuota++ }},
-		"seats":          {newest(), func(t *chain.Terms) { t.Constants.Seats++ }},
-		"guest":          {newest(), func(t *chain.Terms) { withImage(t, []byte{1}) }},
+		"window":         {lastAgreeing(), func(t *chain.Terms) { t.Constants.Window++; t.Constants.DormantTicks++ }},
+		"bond":           {lastAgreeing(), func(t *chain.Terms) { t.Constants.Bond-- }},
+		"quota":          {lastAgreeing(), func(t *chain.Terms) { t.Constants.ClaimQuota++ }},
+		"seats":          {lastAgreeing(), func(t *chain.Terms) { t.Constants.Seats++ }},
+		"guest":          {lastAgreeing(), func(t *chain.Terms) { withImage(t, []byte{1}) }},
 		"edition":        {third, func(t *chain.Terms) { t.Constants.Rules++ }},
 		"an old edition": {third, func(t *chain.Terms) { t.Constants.MoveFee++ }},
 	} {
@@ -59,7 +59,7 @@ func TestNoOtherGameIsPendingBesideTheOldOne(t *testing.T) {
 }
 
 func TestNoValidConstantsMakeAnAgreedEpochWaitForARecord(t *testing.T) { // bug 2108
-	c := newest()
+	c := lastAgreeing()
 	c.PipelineTicks = 0
 	for _, c.RecordEpochs = range []uint64{1, 2, 64} {
 		w, truth := newWorld(t, c), anyStory('t')
@@ -76,7 +76,7 @@ func TestNoValidConstantsMakeAnAgreedEpochWaitForARecord(t *testing.T) { // bug 
 // Bug 2214. The places are used up before the ledger knows of the shortfall, as they are after a small top-up.
 func TestNoCountOfEpochsKeepsOutARepair(t *testing.T) {
 	for _, pipeline := range []uint64{0, 4} {
-		c := newest()
+		c := lastAgreeing()
 		c.PipelineTicks = pipeline
 		for c.RecordEpochs = 2; c.Validate() != nil; {
 			c.RecordEpochs++

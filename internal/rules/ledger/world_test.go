@@ -60,6 +60,7 @@ type world struct {
 	noRecords bool // otherwise each state is recorded as soon as it may be
 	noTicks   bool
 	onBlock   func(*chain.Block) // It may be nil.
+	settling  bool               // See agree.
 }
 
 type frozenAs struct {
@@ -132,6 +133,10 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 			reasons = append(reasons, d.Lead(e.Move))
 		}
 	}
+	if m, due := w.Settlement(); due && w.settling {
+		_ = d.Lead(m) // The test sees whether the epoch is confirmed.
+	}
+	w.settling = false
 	room := d.Room()
 	b := d.BuildAndUndo()
 	slots := 0
