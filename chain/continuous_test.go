@@ -41,7 +41,7 @@ func TestAnHourlyChainsManifestHasNoNewConstant(t *testing.T) {
 func TestAWithdrawalIsPaidWithin700BlocksOfBeingSaved(t *testing.T) {
 	b := chain.ReferenceContinuous().Bounds()
 	want := chain.PipelineBounds{CatchUpTicks: 16, PendingEpochs: 19, MovedClaims: 7800, BudgetTicks: 600, RequestBound: 700}
-	if b.PipelineBounds != want || b.SmallMoveBlocks != 24 || 30+300+b.WorstDelay != 697 {
+	if b.PipelineBounds != want || b.SmallMoveBlocks != 24 || 30+300+b.WorstDelay != 700 {
 		t.Errorf("the bounds are %+v", b)
 	}
 	if hourly := chain.Reference().Bounds(); hourly.PipelineBounds != (chain.PipelineBounds{}) {

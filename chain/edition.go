@@ -4,7 +4,7 @@ package chain
 const KnownRules = 5
 
 // DefaultRules is the edition that new chains get.
-const DefaultRules = ProgressRules
+const DefaultRules = KnownRules
 
 // The editions that have names. Each has all the features of those before it.
 const (

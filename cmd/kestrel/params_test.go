@@ -14,7 +14,7 @@ func TestParamsDefaultToTheReference(t *testing.T) {
 	if err := kong.ApplyDefaults(&c, moneyTypes()...); err != nil {
 		t.Fatal(err)
 	}
-	for preset, want := range map[chain.Preset]chain.Constants{"": chain.ReferenceContinuous(), chain.Hourly: chain.Reference()} {
+	for preset, want := range map[chain.Preset]chain.Constants{"": chain.ReferenceContinuous().WithKernel(), chain.Hourly: chain.Hourly.Base()} {
 		if c.Preset = preset; c.constants() != want {
 			t.Errorf("with the preset %q the flags default to %+v", preset, c.constants())
 		}
