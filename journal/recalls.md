@@ -81,7 +81,8 @@ Rows with a * were played before cuts were told from congestion.
 In no run did a lie gain a tick, a round count without the honest seat's turn, or a wait end before that seat was back.
 The last of those is the sharp test: with a wait of 0.6 s planted, 9 waits of 11 ended without the seat, and yet no round did. The short bursts were timed at random within a span, and not by the seat's own calls.
 The 198 liars shared one process, which was at times too short of processor to have them all back in time. At worst it had none.
-The drills `cuts-in-turn` and `restarts-in-turn` have 200 seats on loopback. In one run of each, all 62 blocks of the longest wait were ticks.
+The drills `cuts-in-turn` and `restarts-in-turn` have 200 seats on loopback. In two runs of each, all 62 blocks of the longest wait were ticks.
+A third run of each failed, with 38 and 34 blocks that were no ticks, though no lie gained one. Three drills then shared three cores, which kept each leader from a core for about a minute, and that build also failed to pass on some votes. The two causes were not told apart.
 
 ## What is left
 
