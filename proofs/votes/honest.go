@@ -7,7 +7,7 @@ import "math/bits"
 // may have any number of blocks. The chain is endless, since epochs are counted from the oldest that is pending.
 //
 // The games have no timers here. proofs/settle shows that the truth wins each, so the adversary picks when it does.
-// A real game ends a window or more after its close. That is the cover, and two graces for the ticks in which a dispute keeps the seat busy.
+// A real game ends a window or more after its first claim. That is the cover, and two graces for the ticks in which a dispute keeps the seat busy.
 
 const mostPending = 4
 
@@ -29,7 +29,7 @@ const (
 type epoch struct {
 	age, claims int8
 	entry       int8 // Its game cannot be won for so many more ticks. See sizes.openEntry.
-	owed        int8 // It has lacked the seat's true vote for so many ticks that were neither lost nor busy. Or it is excused.
+	owed        int8 // Since its first claim, it has lacked the seat's true vote for so many ticks that were neither lost nor busy. Or it is excused.
 }
 
 const excused = -1
@@ -287,7 +287,7 @@ func (h *honest) tick(s state, spent uint64, lost, heard bool) {
 	for i := range s.pending {
 		e := &s.epochs[i]
 		e.age, e.entry = min(e.age+1, h.period()), max(e.entry-1, 0)
-		if heard && !lost && i >= s.voted && e.owed != excused {
+		if heard && !lost && i >= s.voted && e.owed != excused && e.claims != unclaimed {
 			e.owed = min(e.owed+1, h.tooLong())
 		}
 	}
