@@ -89,13 +89,14 @@ No application can make money, and new chains for real money have the kernel. An
 
 ## What the models now cover
 
-`proofs/votes` gained both waits after a restore, amendments, lapses, newcomers, honest seats that take turns, and disputes around a broken seat. It plants 29 errors, and catches each. Its largest usual search has 4.1 million states.
-All 24 searches of `-sweep 2` hold, in up to 25.9 million states. Those with three or four pending epochs were not repeated, apart from the one in the usual run.
-My first two accountings of "a whole window" were wrong. One let two budgets fall in one window, and one counted a thief's ticks twice. Neither changed a rule.
+`proofs/votes` gained both waits after a restore, amendments, lapses, newcomers, honest seats that take turns, and disputes around a broken seat. It plants 29 errors, and catches each. Its largest usual search has 2.7 million states.
+All 24 searches of `-sweep 2` hold, in up to 25.9 million states. With `-pending 3` I ran the twelve smallest, and **two failed.** Liars ended one dispute after another at once, each time leaving a lone lie that kept the seat's vote out.
+The model counted an epoch's window from its close, and so let the last game end a tick after it was contested. A real game's window runs from its first claim. I changed the model to that, and no rule, and all twelve hold. Four pending epochs were not searched again.
+Two earlier accountings of "a whole window" were wrong. One let two budgets fall in one window, and one counted a thief's ticks twice. Neither changed a rule.
 
 A wait after an outage that runs out fills the buckets at its end. So a dead seat is full again, until the next game empties it. On a busy chain that takes at most 30 ticks, and on a quiet one it costs one more withdrawal a window.
 
-**The bound on the wait** now allows for 278 KB of tallies in every block, flooded twice over. They fill no lane, so they only add slow blocks: one at the reference constants. The promise stays 700.
+**The bound on the wait** now allows for 278 KB of tallies in every block, flooded twice over. They fill no lane, so they only add slow blocks: two at the reference constants. The promise stays 700.
 
 ## Tried on real processes
 
@@ -107,6 +108,7 @@ Each had five replicas, two validators, a watcher and a provider, with blocks of
 | All disks put back, with `--restored` | One withdrawal waited a window, as forecast. The feed refused a lost cursor, and a lost receipt failed against a new one. |
 | `recover` from a backup, with one validator dead and the other wiped | One window, and then one block. |
 | A guest makes $1 billion | The brake held each withdrawal. One that the escrow could not pay became a debt, and a wiped validator and watcher both raised the alarm again. |
+| `ambush-small` with votes and a window of 100: 159 lies, a censor and a wipe. It has one validator, and blocks of 0.2 s. | Every promise held, and the honest bucket stayed full. |
 | A chain of fb3032d8 is upgraded and amended under load, with a dormant seat | The checker passed all 1,667 requests. The dormant seat cost one more window at the switch. |
 
 After that amendment the provider stopped buying until it approved the new constants, which the runbook now says. That release's `withdraw`, `feed`, `status` and `balance` still work. Its `game` and `load` decode blocks, and hang.

@@ -73,7 +73,7 @@ func (l *Ledger) runDry(s Seat) bool {
 	return l.Played().Voting() && !s.Elector(l.Played().WaitBucket())
 }
 
-// emptyAbsentees follows a game's win, which comes a window or more after its epoch's close. A seat that has had no true vote
+// emptyAbsentees follows a game's win, which comes a window or more after the first claim. A seat that has had no true vote
 // on the epoch in all that time could not have defended it either, so it is beyond its budgets. The dispute may have refilled its
 // bucket, and users would then wait a second window for it. While a restore is suspected, the seat may have voted in a lost block.
 func (d *Draft) emptyAbsentees(won uint64) {
