@@ -155,7 +155,7 @@ func restored(w *world) chain.Entry {
 func TestVotesReplaceRollsAndAgreementsOnlyWhereTheyAreOn(t *testing.T) {
 	w, truth := pending(t, voting(), 1), anyStory('t')
 	w.last(chain.Malformed, w.roll(liarSeat))
-	w.last(chain.Malformed, w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat))
+	w.last(chain.Malformed, w.entry(honest, truth.claim(1)), signed(w.Endorsement(truth.span()), honestSeat, liarSeat))
 
 	w = pending(t, beforeVotes(), 1)
 	w.last(chain.Malformed, w.votes(truth, honestSeat, liarSeat))
