@@ -28,6 +28,8 @@ func explainWitnesses(c chain.Constants, written []setup.Listing) {
 	fmt.Println()
 	if len(written) == 0 {
 		fmt.Println("This chain has no witnesses yet, so payouts wait a window after each power cut. Once it runs, give it some with kestrel witnesses name.")
+	} else if len(written) < 3 {
+		fmt.Println("With fewer than three witnesses, no block is witnessed while one is down. --witnesses names more.")
 	}
 	fmt.Println(setup.WitnessWarning)
 }
