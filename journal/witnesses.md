@@ -114,7 +114,21 @@ Closing that would take the authority's consent to each first list, bound to the
 
 ## Measurements
 
-They are still to be made.
+Each run had real processes on 8 virtual cores that nothing else used, with 200 seats, 2 s blocks and three witnesses. 199 of the seats were stand-ins, and the disks were in memory.
+All five replicas were killed with SIGKILL. That loses no unflushed write, so only the simulated tests drop those.
+The **gap** runs from the last block before the cut until the first that pays. Less the time without power, it bounds the time from the replicas' return.
+
+| run | cuts | the longest gap | so payouts resumed within | blocks after the outage's own |
+|---|---|---|---|---|
+| `power-cut`: a window of 60, 12 withdrawals a second, and one seat dead for over a window | 2, of 10 s | 12.1 s | 2.1 s | 1 |
+| the same again | 2, of 10 s | 13.8 s | 3.8 s | 1 |
+| a file that `fb3032d8` loads too: the reference window, and 1,000 a second. The third cut also killed the honest validator. | 3, of 5 s | 11.0 s | 6.0 s | 2 |
+
+The last run's p99 from request to payout was 12.0 s, where the drill on `fb3032d8` had 633 s. That drill was not repeated, and had another load.
+In each of the five cuts whose logs we read, the `resume` came 0.35 to 0.48 s after the `outage`, because [a new leader's second block comes early](../internal/replica/leader/schedule.go). The rest is the replicas' start and their election.
+A witness used 0.15 s of a core in 140 s, and 35 MiB. No run had witnesses at a distance, or a replica with hours of blocks to replay.
+
+On a simulated cluster, a thief with the replaced key and three hostile seats sign a theft after old images are put back. It settles within ten blocks if the witnesses are put back too, and never otherwise.
 
 ## What was searched
 
@@ -129,24 +143,27 @@ Unless a row says otherwise, W = R = 2 of 3, any witness may be emptied any numb
 
 | search | states | in CI |
 |---|---|---|
-| late heads, a mistaken authority, and a window of 2 | 651,063 | yes |
-| late heads | 160,222 | yes |
-| a change, in which the two that stay may be emptied | 3,074,400 | yes |
-| two images | 98,726 | yes |
-| W = R = 3 of 5 | 69,762 | yes |
-| late heads, and W = 2 and R = 1 of 2 | 25,651 | yes |
-| a change, and any witness emptied | 6,101,566 | no |
-| a change, a mistaken authority and a window of 2, with none emptied | 5,526,459 | no |
-| a change and late heads, with W = 2 and R = 1 of 2, and none emptied | 6,229,763 | no |
-| a change and two images, likewise | 5,373,189 | no |
-| two images and late heads | 3,163,185 | no |
-| late heads, and W = R = 3 of 5 | 3,919,131 | no |
-| late heads, and W = 3 and R = 2 of 4 | 993,414 | no |
-| late heads, and W = 2 and R = 3 of 4 | 701,575 | no |
+| late heads, a mistaken authority, and a window of 2 | 1,704,437 | yes |
+| late heads | 244,491 | yes |
+| a change, in which the two that stay may be emptied | 4,749,931 | yes |
+| two images | 203,160 | yes |
+| W = R = 3 of 5 | 97,417 | yes |
+| late heads, and W = 2 and R = 1 of 2 | 38,627 | yes |
+| no list at first, and a window of 2 | 244,860 | yes |
+| no list at first, and late heads | 2,264,689 | no |
+| no list at first, and a change, after which one of the first list may be emptied | 21,151,829 | no |
+| a change, and any witness emptied | 8,618,628 | no |
+| a change, a mistaken authority and a window of 2, with none emptied | 14,463,906 | no |
+| a change and late heads, with W = 2 and R = 1 of 2, and none emptied | 10,149,456 | no |
+| a change and two images, likewise | 10,807,636 | no |
+| two images and late heads | 6,726,100 | no |
+| late heads, and W = R = 3 of 5 | 6,117,653 | no |
+| late heads, and W = 3 and R = 2 of 4 | 1,534,926 | no |
+| late heads, and W = 2 and R = 3 of 4 | 1,077,484 | no |
 
-**Two searches did not finish.** With lists of three, a change together with late heads, or with two images, was stopped after 200 s and about 5 GB. Neither had found an error. No search has every kind of fault at once.
+**Two searches of the first model did not finish, and were not tried again.** With lists of three, a change together with late heads, or with two images, was stopped after 200 s and about 5 GB. Neither had found an error. No search has every kind of fault at once.
 
-All 36 planted errors are caught, each by the harm that its rule is there to prevent. The usual run takes 51 core-seconds on a busy machine, and under 0.7 GB.
+All 41 planted errors are caught, each by the harm that its rule is there to prevent. One of them needs `-large`. The usual run takes 130 core-seconds on a busy machine, and 1.1 GB. Before the changes above it took 51.
 
 ## What it costs
 
