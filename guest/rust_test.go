@@ -36,8 +36,12 @@ func (w *world) deployRust(t *testing.T, source string) uint32 {
 }
 
 func TestTheRustTemplateDoesWhatTheOneInCDoes(t *testing.T) {
-	c, rust := newWorld(t), newWorld(t)
-	app := rust.deployRust(t, appbuild.RustTemplate)
+	w := newWorld(t)
+	w.sellsTicketsAsCDoes(t, w.deployRust(t, appbuild.RustTemplate))
+}
+
+func (w *world) sellsTicketsAsCDoes(t *testing.T, app uint32) {
+	c := newWorld(t)
 	c.deployC(t, appbuild.Template)
 	for _, next := range []call{
 		{from: 5, limit: 600, words: []uint64{3}}, {from: 5}, {from: 6, limit: 599, words: []uint64{3}}, {from: 6, limit: 2000, words: []uint64{10}},
@@ -45,9 +49,9 @@ func TestTheRustTemplateDoesWhatTheOneInCDoes(t *testing.T) {
 	} {
 		next.app = app
 		want, wanted := c.call(next)
-		got, o := rust.call(next)
+		got, o := w.call(next)
 		if got != want || !bytes.Equal(o.Result, wanted.Result) || o.Events != wanted.Events || o.Events > 0 && o.Event[0] != wanted.Event[0] ||
-			machine.Balance(rust, uint32(next.from)) != machine.Balance(c, uint32(next.from)) {
+			machine.Balance(w, uint32(next.from)) != machine.Balance(c, uint32(next.from)) {
 			t.Errorf("%+v gives %d and %+v, but in C %d and %+v", next, got, o, want, wanted)
 		}
 		t.Logf("%d takes %d fuel, and in C %d", next.words, o.Fuel, wanted.Fuel)

@@ -8,8 +8,8 @@ import (
 )
 
 type appCmd struct {
-	New    appNewCmd    `cmd:"" help:"Write the C or Rust source of a small application, to start from."`
-	Build  appBuildCmd  `cmd:"" help:"Compile C or Rust into an image that can be deployed."`
+	New    appNewCmd    `cmd:"" help:"Write the C, Rust or Go source of a small application, to start from."`
+	Build  appBuildCmd  `cmd:"" help:"Compile C, Rust or Go into an image that can be deployed."`
 	Deploy appDeployCmd `cmd:"" help:"Deploy an image on a chain whose guest is the kernel, and print the application's id."`
 	Room   appRoomCmd   `cmd:"" help:"Buy more storage for an application. Anyone may, and it is never given back."`
 	Show   appShowCmd   `cmd:"" help:"Say who deployed an application, and how much room it has."`

@@ -10,19 +10,20 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/guest/appbuild"
+	"github.com/kestrel-bridge/kestrel/guest/appfile"
 )
 
 type appNewCmd struct {
-	File string `arg:"" optional:"" default:"app.c" help:"The file to write, in C, or in Rust if it ends in .rs. It gets .c if it has no extension."`
+	File string `arg:"" optional:"" default:"app.c" help:"The file to write, in C, or in Rust or Go if it ends in .rs or .go. It gets .c if it has no extension."`
 }
 
 func (c *appNewCmd) Run() error {
 	if filepath.Ext(c.File) == "" {
 		c.File += ".c"
 	}
-	template, known := map[string]string{".c": appbuild.Template, ".rs": appbuild.RustTemplate}[filepath.Ext(c.File)]
+	template, known := map[string]string{".c": appbuild.Template, ".rs": appbuild.RustTemplate, ".go": appbuild.GoTemplate}[filepath.Ext(c.File)]
 	if !known {
-		return fmt.Errorf("there is no template for %s; name a file that ends in .c or .rs", c.File)
+		return fmt.Errorf("there is no template for %s; name a file that ends in .c, .rs or .go", c.File)
 	}
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
@@ -37,7 +38,7 @@ func (c *appNewCmd) Run() error {
 }
 
 type appBuildCmd struct {
-	Sources []string `arg:"" name:"file" type:"existingfile" help:"C files, of which one includes kestrel.h and defines on_call. Or one Rust file."`
+	Sources []string `arg:"" name:"file" type:"existingfile" help:"C files, of which one includes kestrel.h and defines on_call. Or one Rust file, or the Go files of a package main."`
 	Out     string   `short:"o" env:"-" placeholder:"FILE.app" help:"The image to write; by default the first file's name with .app."`
 	ELF     string   `name:"elf" env:"-" placeholder:"FILE.elf" help:"Also keep the linked program, in which addr2line finds the place of a fault."`
 	CC      string   `name:"cc" default:"riscv64-unknown-elf-gcc" help:"GCC for bare RISC-V."`
@@ -51,18 +52,9 @@ func (c *appBuildCmd) Run(ctx context.Context) error {
 	if err := c.checkOutputs(); err != nil {
 		return err
 	}
-	linked, err := c.compile(ctx)
+	image, err := c.build(ctx)
 	if err != nil {
 		return err
-	}
-	image, err := appbuild.Convert(linked)
-	if err != nil {
-		return err
-	}
-	if c.ELF != "" {
-		if err := os.WriteFile(c.ELF, linked, 0o644); err != nil {
-			return err
-		}
 	}
 	file := image.File()
 	if err := os.WriteFile(c.Out, file, 0o644); err != nil {
@@ -73,6 +65,23 @@ func (c *appBuildCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Wrote %s: %d bytes, which take %d cells. Deploy it with: kestrel app deploy %s\n", c.Out, len(file), image.Cells(), c.Out)
 	return nil
+}
+
+func (c *appBuildCmd) build(ctx context.Context) (image appfile.Image, _ error) {
+	if filepath.Ext(c.Sources[0]) == ".go" {
+		if c.ELF != "" {
+			return image, errors.New("--elf is for C and Rust, since a Go program is moved after it is linked")
+		}
+		return appbuild.BuildGo(ctx, c.Sources, os.Stderr)
+	}
+	linked, err := c.compile(ctx)
+	if err == nil {
+		image, err = appbuild.Convert(linked)
+	}
+	if err == nil && c.ELF != "" {
+		err = os.WriteFile(c.ELF, linked, 0o644)
+	}
+	return image, err
 }
 
 func (c *appBuildCmd) compile(ctx context.Context) ([]byte, error) {

@@ -1,4 +1,4 @@
-// Package appbuild turns C or Rust into an application's image. It compiles for RV64IM with the files
+// Package appbuild turns C, Rust or Go into an application's image. It compiles for RV64IM with the files
 // in include/, and converts the result. Nothing trusts it, since the kernel can safely run any image.
 package appbuild
 

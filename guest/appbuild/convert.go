@@ -47,11 +47,15 @@ func Convert(file []byte) (image appfile.Image, err error) {
 			return image, err
 		}
 	}
-	if size := len(image.File()); size > abi.MaxImage {
-		return image, fmt.Errorf("the application is too large: its code takes %d bytes and its constants %d, and an image may have %d",
+	return image, checkSize(image)
+}
+
+func checkSize(image appfile.Image) error {
+	if len(image.File()) > abi.MaxImage {
+		return fmt.Errorf("the application is too large: its code takes %d bytes and its constants %d, and an image may have %d",
 			len(image.Code), len(image.Constants), abi.MaxImage)
 	}
-	return image, nil
+	return nil
 }
 
 // sectionBases gives the address that each section's place in the image is counted from.

@@ -8,4 +8,6 @@ var (
 	Template string
 	//go:embed template/tickets.rs
 	RustTemplate string
+	//go:embed template/tickets.go.txt
+	GoTemplate string
 )

@@ -1,0 +1,95 @@
+package guest_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/appbuild"
+	"github.com/kestrel-bridge/kestrel/guest/appfile"
+)
+
+func buildGo(t *testing.T, source string) (appfile.Image, error) {
+	path := filepath.Join(t.TempDir(), "app.go")
+	if err := os.WriteFile(path, []byte(source), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var diagnostics bytes.Buffer
+	image, err := appbuild.BuildGo(t.Context(), []string{path}, &diagnostics)
+	if err != nil {
+		return image, fmt.Errorf("%w\n%s", err, &diagnostics)
+	}
+	return image, nil
+}
+
+func (w *world) deployGo(t *testing.T, source string) uint32 {
+	t.Helper()
+	image, err := buildGo(t, source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w.deploy(image, 1000)
+}
+
+func inMain(globals, body string) string {
+	return "package main\nimport \"github.com/kestrel-bridge/kestrel/guest/app\"\n" + globals + "\nfunc main() {\ncall := app.Current()\n_ = call\n" + body + "\n}\n"
+}
+
+func TestTheGoTemplateDoesWhatTheOneInCDoes(t *testing.T) {
+	w := newWorld(t)
+	w.sellsTicketsAsCDoes(t, w.deployGo(t, appbuild.GoTemplate))
+}
+
+func TestGoHasItsDataAndAPanicUndoesTheCall(t *testing.T) {
+	const long = "a text that is longer than any result, and so is cut short if it is given as one: 0123456789"
+	w := newWorld(t)
+	app := w.deployGo(t, inMain(`var primes = [...]uint64{2, 3, 5, 7, 11}; var calls uint64; var large [1 << 20]uint64
+		type pair struct{ a, b [30]uint64 }
+		func factorial(n uint64) uint64 { if n == 0 { return 1 }; return n * factorial(n-1) }`, `
+		app.Must(app.Debit(call.From, 30))
+		app.Must(app.Credit(4, 10))
+		words, kept := call.Words(), app.State[pair]()
+		var zeros [100]uint64
+		zeros[call.From] = 1
+		copy(kept.a[:], words)
+		kept.b = kept.a
+		calls++
+		primes[1]++
+		large[len(large)-1] += 2
+		app.Answer(primes[call.Argument] + calls<<8 + large[len(large)-1]<<16)
+		app.Answer(kept.b[0] * 0x1234_5678_9abc_def1 / words[1])
+		app.Answer(uint64("`+long+`"[words[2]]))
+		app.Answer(factorial(words[0]) + zeros[words[2]])
+		if kept.a == kept.b { app.Answer(app.Holds()) }
+		app.Answer(app.Balance(4))`))
+	c := call{app: app, from: 3, limit: 30, argument: 1, words: []uint64{10, 7, uint64(len(long) - 1)}}
+	w.call(c)
+	want := []uint64{5 + 2<<8 + 4<<16, 10 * 0x1234_5678_9abc_def1 / 7, '9', 3_628_800, 40, each + 20}
+	if status, o := w.call(c); status != abi.Accepted || !slices.Equal(wordsOf(o.Result), want) {
+		t.Errorf("it gives %d and %d, want %d; %s", status, wordsOf(o.Result), want, o.Fault())
+	}
+	before := w.lasting()
+	c.argument = 5
+	if status, _ := w.call(c); status != abi.Fault || !bytes.Equal(before, w.lasting()) {
+		t.Errorf("an index out of range gives %d, or leaves a trace", status)
+	}
+}
+
+func TestGoThatNeedsItsRuntimeIsRefused(t *testing.T) {
+	for want, source := range map[string]string{
+		"app.go:7":              inMain("", "undefined()"),
+		"runs no init function": inMain("var n uint64\nfunc init() { n = app.Holds() }", "app.Answer(n)"),
+		"may hold a pointer":    inMain(`var names = []string{"a", "b"}`, "app.Reject(names[call.From])"),
+		"floats":                inMain("", "app.Answer(uint64(float64(call.Argument) * 1.5))"),
+		"has no runtime":        inMain("", `println(call.From)`),
+	} {
+		if _, err := buildGo(t, source); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
