@@ -21,6 +21,8 @@ const (
 	MaxBlockFuel = 1 << 24
 
 	usualBlockFuel = 1 << 22
+	// A validator can vote on a block of so much fuel within half a second; see journal/tuning-the-interpreter.md.
+	usualBlockSteps = 1 << 23
 )
 
 // Kernel reports whether the guest is a kernel. Terms are valid only if their guest's contract says the same.
@@ -43,7 +45,7 @@ func (c Constants) WithKernel() Constants {
 		c.Rules = KernelRules
 		c = c.WithVotes()
 	}
-	c.BlockSteps = min(c.BlockSteps, MaxBlockFuel, (c.EpochSteps()+abi.EpochOverhead)/16)
+	c.BlockSteps = min(c.BlockSteps, usualBlockSteps, (c.EpochSteps()+abi.EpochOverhead)/16)
 	c.CarrySteps = min(c.CarrySteps, 2*c.BlockSteps)
 	c.BlockFuel = cmp.Or(c.BlockFuel, max(min(usualBlockFuel, c.MostBlockFuel()), 1))
 	return c

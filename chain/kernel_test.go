@@ -81,7 +81,7 @@ func TestCellsCostTheSameHoweverTheyAreBought(t *testing.T) {
 
 func TestTheKernelsConstantsLeaveRoomForAnExodus(t *testing.T) {
 	usual := chain.ReferenceContinuous().WithKernel()
-	if err := usual.Validate(); err != nil || usual.BlockFuel != 1<<22 || usual.BlockSteps != 1<<24 || usual.StepRate() != 1<<22 {
+	if err := usual.Validate(); err != nil || usual.BlockFuel != 1<<22 || usual.BlockSteps != 1<<23 || usual.StepRate() != 1<<22 {
 		t.Fatalf("they are %+v: %v", usual, err)
 	}
 	for want, change := range map[string]func(*chain.Constants){

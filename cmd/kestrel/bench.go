@@ -25,7 +25,7 @@ type benchCommitCmd struct {
 	Worst bool `help:"Use the epoch that costs the most to hash."`
 
 	Kernel bool   `help:"Run the kernel with a full heap, and give all its fuel to a hostile application."`
-	App    string `default:"additions" env:"-" help:"With --kernel, that application. The default takes the most time, and scattered-stores-undone the most memory."`
+	App    string `default:"every-handler" env:"-" help:"With --kernel, that application. The default takes the most time, and scattered-stores-undone the most memory."`
 
 	Seed uint64 `default:"1" help:"Seed of the accounts and messages."`
 	jsonFlag

@@ -17,7 +17,7 @@ import (
 
 type paramsCmd struct {
 	presetFlag
-	Kernel    *bool             `negatable:"" help:"Take the guest to be the kernel, which lowers block_steps to 2^24 and adds its heap to a validator's recovery. The default is as for kestrel init."`
+	Kernel    *bool             `negatable:"" help:"Take the guest to be the kernel, which lowers block_steps to 2^23 and adds its heap to a validator's recovery. The default is as for kestrel init."`
 	Constants constantFlags     `embed:"" group:"Constants"`
 	Economy   params.Economy    `embed:"" group:"Economic inputs"`
 	Hardware  params.Hardware   `embed:"" group:"Hardware"`

@@ -26,6 +26,8 @@ var (
 	initializer  = regexp.MustCompile(`^main\.init(\.\d+)?$`)
 )
 
+var errInstruction = errors.New("an instruction beyond RV64IM, which the kernel cannot run; Go's floats need such")
+
 type extraction struct {
 	file        *elf.File
 	symbols     []elf.Symbol // in the order of their addresses
@@ -130,7 +132,9 @@ func (x *extraction) copyFunction(s elf.Symbol) error {
 	x.code = append(x.code, make([]appabi.Instruction, len(text)/4)...)
 	for i := range len(text) / 4 {
 		in, err := x.convert(text[4*i:], s.Value+4*uint64(i))
-		if err != nil {
+		if errors.Is(err, errInstruction) && strings.HasPrefix(s.Name, "runtime.") {
+			in = appabi.Instruction{Op: appabi.Trap} // The runtime uses vectors only if a variable says that it may, and that stays 0.
+		} else if err != nil {
 			return fmt.Errorf("in %s: %w", s.Name, err)
 		}
 		x.code[first+i] = in
@@ -144,7 +148,7 @@ func (x *extraction) convert(text []byte, pc uint64) (appabi.Instruction, error)
 	in, ok := Instruction(word, 0)
 	switch {
 	case !ok:
-		return in, fmt.Errorf("the instruction %#08x is not of RV64IM, so the kernel cannot run it; Go's floats need such", word)
+		return in, fmt.Errorf("%#08x is %w", word, errInstruction)
 	case in.Op >= appabi.Beq && in.Op <= appabi.Jal:
 		target, err := x.newAddress(pc + 4*uint64(in.Constant))
 		in.Constant = int32(target-appabi.Text) / 4

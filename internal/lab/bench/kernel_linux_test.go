@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"flag"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -27,15 +28,15 @@ import (
 // Every table and the heap are full of random numbers, and two unrecorded epochs fill the guard. The calls come as late as it allows.
 // The links are those of BenchmarkAWipe.
 func BenchmarkAWipeUnderTheKernel(b *testing.B) {
-	for _, name := range []string{hostile.Slowest, "scattered-stores-undone"} {
+	for _, name := range []string{"additions", hostile.Slowest, "scattered-stores-undone"} {
 		b.Run(name, func(b *testing.B) {
 			w := newKernelWipe(b, name)
 			d := Defence{Workload: Workload{Bits: 32, Seed: 1}, Lies: int((w.constants.Seats - 1) * w.constants.ClaimQuota), Cores: 8}
 			w.must(w.recruit(b.Context(), d, w.fillGuard()))
 			r := DefendReport{Lies: d.Lies}
 			w.must(r.openGame(b.Context(), &w.arena, d.Bits*3/5))
-			b.Logf("At %s the game is open, on %d messages and %d steps, with %d claims.",
-				time.Now().Format(time.TimeOnly), w.arena.closed.Messages, w.arena.steps, w.claims())
+			b.Logf("At %s the game is open, on %d messages and %d steps.",
+				time.Now().Format(time.TimeOnly), w.arena.closed.Messages, w.arena.steps)
 
 			config, bytes, lastPart := w.thinLinks()
 			w.options.Seat, w.options.Disk = config, cache.Dir(b.TempDir())
@@ -98,14 +99,6 @@ func newKernelWipe(b *testing.B, name string) *kernelWipe {
 	return w
 }
 
-func (w *kernelWipe) claims() (n uint32) {
-	w.arena.ledger.Look(func(l *ledger.Ledger) {
-		e, _ := l.Epoch(w.arena.closed.Epoch)
-		n = e.Claims
-	})
-	return n
-}
-
 // fillGuard has the first epoch confirmed and paid, and returns the second, which has just closed.
 func (w *kernelWipe) fillGuard() machine.Epoch {
 	l, e := w.wipe.ledger, w.app.Epoch
@@ -161,6 +154,8 @@ func (w *kernelWipe) fillGuard() machine.Epoch {
 	return e
 }
 
+var blockSteps = flag.Uint64("block_steps", chain.ReferenceContinuous().WithKernel().BlockSteps, "the fuel in BenchmarkTheWorstBlock")
+
 // BenchmarkTheWorstBlock times what a validator must do between hearing of a block that has all the fuel that one may, and voting on its
 // epoch: to execute it, and hash its history and its end. The state has a full heap, and as many accounts as there can be.
 func BenchmarkTheWorstBlock(b *testing.B) {
@@ -178,8 +173,11 @@ func BenchmarkTheWorstBlock(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				for range min(chain.MaxBlockFuel/e.Fuel, 16_384) {
-					h.Append([]chain.Hash{e.Call(r).Chunk()})
+				for left := *blockSteps; left >= abi.CallFuel; {
+					call := e.Call(r)
+					call.Allowance = min(call.Allowance, uint32(left))
+					h.Append([]chain.Hash{call.Chunk()})
+					left -= uint64(call.Allowance)
 				}
 				if h.CloseInbox(); h.Wait(b.Context()) != nil {
 					b.FailNow()

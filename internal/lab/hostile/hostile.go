@@ -18,7 +18,7 @@ import (
 )
 
 // Slowest names the application that takes the most time for its fuel.
-const Slowest = "additions"
+const Slowest = "every-handler"
 
 const (
 	// storageCells is how many cells of storage a hostile application has. With their tree they take 42 MiB.
@@ -65,7 +65,7 @@ func Apps() []App {
 		{"scattered-loads", 4000, func(r *rand.Rand) code { return code{op(appabi.Load+3, 7, argument, 0, cell(r))} }, 0},
 		{"scattered-stores", 1000, scatter, 0},
 		{"scattered-stores-undone", 1000, scatter, 500_000},
-		{"longest-log-undone", 16_000, scatter, 15_000_000},
+		{"longest-log-undone", 16_000, scatter, 14_500_000},
 		{"rows-undone", 250, row, 250_000},
 		{"one-word-undone", 1000, func(*rand.Rand) code { return code{next, op(appabi.Store+3, 0, argument, tally, appabi.Storage)} }, 1 << 22},
 		{"payments-undone", 500, func(r *rand.Rand) code {
