@@ -88,6 +88,10 @@ func (t *translator) findBlocks() {
 		if in.op() == opHalt || in.op() >= opJal && in.op() <= opBgeu || (i+1)%longestBlock == 0 {
 			start(i + 1)
 		}
+		// Code that follows padding has been aligned for a computed jump, as the kernel's handlers are.
+		if i > 0 && t.code.instructions[i-1].op() == opNop && in.op() != opNop {
+			start(i)
+		}
 		start(in.target())
 	}
 }
