@@ -130,6 +130,7 @@ A watcher may lie, so a dry run alone can raise a call's price only to 64 fees a
 
 ## Not done
 
-- Events come with a call's result, and are in no feed, so nobody can yet follow all of an application's.
-- Once an application is deployed, a page of a watcher's feed spans at most 64 epochs, as under a raw guest. Reading a long history takes many pages. That needs an index of the epochs that changed each account, which [came later](attacking-the-kernel.md#a-stranger-emptied-every-history-bug-3120).
-- The interpreter takes 22 to 45 steps an instruction, and has not been tuned.
+[Events in feeds](application-feeds.md), [an index of the epochs that changed an account](attacking-the-kernel.md#a-stranger-emptied-every-history-bug-3120) and [a faster interpreter](tuning-the-interpreter.md) came later. So the weights and the figures above are those of the first build.
+
+- `trace_bits` cannot be raised by an amendment, so a stored bounded chain that moves to the kernel gets one swap in 3 s. The length of a history is in every game's nodes, the judge and the replicas' index, and an overlap would have to keep the two lengths apart.
+- `kestrel call` and both clients round an allowance up to a whole fee, of 16,384. A chain on which all do so takes 128 swaps a second, and not 250.
