@@ -86,7 +86,7 @@ func TestTheKernelsConstantsLeaveRoomForAnExodus(t *testing.T) {
 	}
 	for want, change := range map[string]func(*chain.Constants){
 		"two windows":       func(c *chain.Constants) { c.BlockFuel += c.BlockFuel / 16 },
-		"under the kernel":  func(c *chain.Constants) { c.BlockSteps++ },
+		"under the kernel":  func(c *chain.Constants) { c.BlockSteps, c.CarrySteps = chain.MaxBlockFuel+1, chain.MaxBlockFuel+1 },
 		"rules of at least": func(c *chain.Constants) { c.Rules = chain.ProgressRules },
 		"too short":         func(c *chain.Constants) { c.CarrySteps = c.FuelSteps() },
 	} {
