@@ -89,7 +89,7 @@ No application can make money, and new chains for real money have the kernel. An
 
 ## What the models now cover
 
-`proofs/votes` gained both waits after a restore, amendments, lapses, newcomers, honest seats that take turns, and disputes around a broken seat. It plants 30 errors, and catches each. Its largest usual search has 2.7 million states.
+`proofs/votes` gained both waits after a restore, amendments, lapses, newcomers, honest seats that take turns, and disputes around a broken seat. It plants 31 errors, and catches each. Its largest usual search has 2.7 million states.
 All 24 searches of `-sweep 2` hold, in up to 25.9 million states. With `-pending 3` I ran the twelve smallest, and **two failed.** Liars ended one dispute after another at once, each time leaving a lone lie that kept the seat's vote out.
 The model counted an epoch's window from its close, and so let the last game end a tick after it was contested. A real game's window runs from its first claim. I changed the model to that, and no rule, and all twelve hold. Four pending epochs were not searched again.
 Two earlier accountings of "a whole window" were wrong. One let two budgets fall in one window, and one counted a thief's ticks twice. Neither changed a rule.

@@ -62,10 +62,11 @@ func usual() (all []variant) {
 	plant("honest", checkHonest, small,
 		"allowing for closes in an outage", "dropping votes at a rekey", "filling at a restore", "the wait after a restore",
 		"waiting for a successor's bucket", "a newcomer's veto on closed epochs", "a resigned seat's veto",
-		"sparing ticks with rivals", "refilling in a dispute", "sparing the ticks after a dispute",
+		"sparing ticks with rivals", "sparing the ticks after a dispute",
 		"excusing a rekey", "excusing replaced votes", "excusing a newcomer", "emptying no bucket during a wait",
 		"filling when the wait runs out", "waiting until the next seat is timely", "filling at an amendment", "a slot apart for unchecked votes")
 	plant("honest", checkHonest, sizes{budget: 2, move: 1, grace: 3, spacing: 2, pending: 3}, "time to contest a lie", "two slots for votes")
+	plant("honest", checkHonest, sizes{budget: 2, move: 1, grace: 2, spacing: 2, pending: 2}, "refilling in a dispute")
 	idle := sizes{budget: 4, move: 1, grace: 2, spacing: 6, pending: 1, idleTicksCount: true}
 	plant("honest", checkHonest, idle, "refilling when idle")
 	plant("hostile", hostile.check, small, "owing a vote on every pending epoch", "keeping the bucket at a rekey", "an empty bucket for unbonding money")
