@@ -128,7 +128,7 @@ The last run's p99 from request to payout was 12.0 s, where the drill on `fb3032
 In each of the five cuts whose logs we read, the `resume` came 0.35 to 0.48 s after the `outage`, because [a new leader's second block comes early](../internal/replica/leader/schedule.go). The rest is the replicas' start and their election.
 A witness used 0.15 s of a core in 140 s, and 35 MiB. No run had witnesses at a distance, or a replica with hours of blocks to replay.
 
-On a simulated cluster, a thief with the replaced key and three hostile seats sign a theft after old images are put back. It settles within ten blocks if the witnesses are put back too, and never otherwise.
+On a simulated cluster, a thief with the replaced key and three hostile seats sign a theft after old images are put back. It settles within ten blocks if the witnesses are put back too. In the four cases in which they are not, nothing settles.
 
 ## What was searched
 
