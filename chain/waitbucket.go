@@ -104,6 +104,13 @@ func (b WaitBucket) AfterTick(spent uint64, late, counted, spared bool) uint64 {
 // SafeTokens is the fewest with which a seat can lose its budgets, and still keep its whole grace.
 func (b WaitBucket) SafeTokens() uint64 { return b.Cover + b.Grace }
 
+// HasSpare reports whether a seat that has been late for so many ticks in a row can afford to hold its votes back.
+// A vote that has been held back until now takes a few ticks more. A dispute takes no tokens, but it forgives no long silence.
+func (b WaitBucket) HasSpare(spent, silent uint64) bool {
+	full := b.Tokens(0)
+	return min(b.Tokens(spent), full-min(full, silent)) >= b.SafeTokens()+b.ShortGrace
+}
+
 // MaxVotingSeats keeps a block's tallies under 1 MiB, even if each seat has votes of its own on every pending epoch.
 const MaxVotingSeats = 400
 

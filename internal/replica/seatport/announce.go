@@ -19,10 +19,8 @@ func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 	}
 	s.Voting = played.Voting()
 	bucket := played.WaitBucket()
-	full := played.Window - played.VoteTicks
 	for _, seat := range l.Seats() {
-		// A vote that has been held back until now takes a few ticks more. A dispute takes no tokens, but it forgives no long silence.
-		if s.Voting && min(bucket.Tokens(seat.Spent), full-min(full, seat.Silent)) < bucket.SafeTokens()+bucket.ShortGrace {
+		if s.Voting && !bucket.HasSpare(seat.Spent, seat.Silent) {
 			s.Drained = append(s.Drained, seatwire.OwnerPrefix(seat.Key))
 		}
 		stake := seat.Free + seat.Claims*played.Bond

@@ -50,6 +50,7 @@ type siege struct {
 type besieged struct {
 	budget uint64 // It loses at most so many ticks in a span.
 	lag    uint64 // If this is set, it loses no tick, but its moves in an epoch come so many ticks after the close.
+	brakes bool   // It holds its votes back for as long as it can, as while the escrow is short.
 
 	lost     []bool            // There is one for each counted tick.
 	age      map[uint64]uint64 // Each closed epoch has seen so many ticks,
@@ -248,6 +249,9 @@ func (s *siege) honestMessage() (entries []chain.Entry) {
 			entries = append(entries, chain.Entry{Move: move})
 		}
 	}
+	if own := s.voter(honest); s.brakes && s.Played().WaitBucket().HasSpare(own.Spent, own.Silent) {
+		executed = s.ConfirmedEpoch()
+	}
 	if s.Played().Voting() && s.reach(honest) < executed && !s.keptBusy() {
 		first := min(s.ConfirmedEpoch()+1, executed)
 		entries = append(entries, s.tally(s.ballot(first, slices.Repeat([]story{anyStory('t')}, int(executed+1-first))...), honestSeat))
@@ -258,7 +262,7 @@ func (s *siege) honestMessage() (entries []chain.Entry) {
 // keptBusy lets a dispute hold up each vote for as long as docs/votes.md allows: the window less the cover.
 func (s *siege) keptBusy() bool {
 	c, oldest := s.Played(), s.reach(honest)+1
-	if s.lag > 0 || s.changing || !s.Contested() || !s.oneIn(s.mood.busy) || s.busy[oldest]+2*c.TicksPerMove >= c.Window-c.WaitBucket().Cover {
+	if s.lag > 0 || s.brakes || s.changing || !s.Contested() || !s.oneIn(s.mood.busy) || s.busy[oldest]+2*c.TicksPerMove >= c.Window-c.WaitBucket().Cover {
 		return false
 	}
 	for epoch := oldest; epoch < s.OpenEpoch(); epoch++ {

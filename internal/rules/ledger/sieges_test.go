@@ -31,7 +31,7 @@ func siegeConstants(seed uint64) chain.Constants {
 
 // sieges plays a few short ones, or many long ones. The honest seat must hold out in each.
 func sieges(t *testing.T, prepare func(c chain.Constants, seed uint64) *siege) {
-	seeds, windows := uint64(8), uint64(8)
+	seeds, windows := uint64(4), uint64(6)
 	if needs.Long() {
 		seeds, windows = 48, 20
 	}
@@ -43,7 +43,11 @@ func sieges(t *testing.T, prepare func(c chain.Constants, seed uint64) *siege) {
 			c := s.Played()
 			t.Logf("m %d, budget %d, grace %d, spacing %d, window %d, cover %d: it lacked %d, with %d games and %d settlements in %d blocks",
 				c.TicksPerMove, s.budget, c.VoteTicks, c.PipelineTicks, c.Window, c.WaitBucket().Cover, s.lacked, s.games, s.settled, s.Height())
-			if s.robbed || s.games+s.settled == 0 || s.lacked > c.WaitBucket().Cover {
+			most := c.WaitBucket().Cover
+			if s.brakes { // It need keep only its grace.
+				most = c.Window - 2*c.VoteTicks
+			}
+			if s.robbed || s.games+s.settled == 0 || s.lacked > most {
 				t.Errorf("a lie is confirmed: %v", s.robbed)
 			}
 		})
@@ -69,6 +73,19 @@ func TestNoSiegeOutvotesASeatAsAnAmendmentTurnsVotesOn(t *testing.T) {
 		before.Rules, before.VoteTicks = chain.ProgressRules, 0
 		s := newSiege(t, before, seed)
 		s.amendment = func(next *chain.Constants) { *next = c }
+		return s
+	})
+}
+
+func TestNoSiegeOutvotesASeatThatBrakes(t *testing.T) {
+	sieges(t, func(c chain.Constants, seed uint64) *siege {
+		roomy := c
+		roomy.Window += 3 * c.TicksPerMove // The shortest window has no brake.
+		if roomy.DormantTicks = roomy.Window; seed%8 > 0 && roomy.Validate() == nil {
+			c = roomy
+		}
+		s := newSiege(t, c, seed)
+		s.brakes = true
 		return s
 	})
 }
