@@ -175,11 +175,12 @@ func (s *siege) block() {
 	s.follow(b, counted, lost)
 }
 
+// offer leaves out an entry that the rules refuse.
 func offer(d *ledger.Draft, e chain.Entry) {
 	if e.Move.Kind().Leaders() {
-		d.Lead(e.Move)
+		_ = d.Lead(e.Move)
 	} else {
-		d.Try(e)
+		_ = d.Try(e)
 	}
 }
 
@@ -317,14 +318,14 @@ func (s *siege) liarsSettle(d *ledger.Draft) {
 	steals := s.tokens(honest) == 0 && strategy.Unclaimed(s.Game(), trueSide.claim.Span)
 	for seat := liarSeat; seat < liarSeat+siegeLiars; seat++ {
 		if steals {
-			d.Try(s.entry(liarKey(seat), chain.Rekey{Key: playing(seat)}))
+			offer(d, s.entry(liarKey(seat), chain.Rekey{Key: playing(seat)}))
 			offer(d, s.votes(anyStory('x'), seat))
 		} else if s.reach(liarKey(seat)) < s.OpenEpoch()-1 {
 			offer(d, s.votes(anyStory('t'), seat))
 		}
 	}
 	for m, due := s.Settlement(); due; m, due = s.Settlement() {
-		if d.Lead(m); s.tokens(honest) == 0 || s.oneIn(2) {
+		if offer(d, chain.Entry{Move: m}); s.tokens(honest) == 0 || s.oneIn(2) {
 			return
 		}
 	}
