@@ -81,6 +81,8 @@ func (m *model) amend(move chain.Amend) *breach {
 		return broke(IllegalMove, "it changes a constant as no amendment may")
 	case !keysMayFollow(old, next):
 		return broke(IllegalMove, "its council, quorum, defenders, seats or stipend are not allowed")
+	case len(next.WriteOff) > mostWriteOffs || len(next.WriteOff) > 0 && next.Constants.Rules < fifthEdition:
+		return broke(IllegalMove, "it writes off too many payees, or on an edition that has no debts")
 	case !guestMayFollow(old, next), !kernelMayFollow(old, next):
 		return broke(IllegalMove, "its guest is not allowed")
 	}
@@ -165,7 +167,7 @@ func (m *model) hold(move chain.Hold) *breach {
 
 func (m *model) countNotice() {
 	m.noticeAtStart, m.held = m.notice, false
-	if m.notice > 0 && m.announced.lacking() == 0 && m.roomFor(chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}) == nil {
+	if m.notice > 0 && m.announced.lacking() == 0 && !m.noticeWaits() && m.roomFor(chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}) == nil {
 		m.notice--
 	}
 }
@@ -178,7 +180,7 @@ func (m *model) turnTerms() {
 		}
 	}
 	next := m.announced
-	if next == nil || m.notice > 0 {
+	if next == nil || m.notice > 0 || m.noticeWaits() {
 		return
 	}
 	m.bucket = next.Constants.CarrySteps - min(next.Constants.CarrySteps, m.CarrySteps-m.bucket)

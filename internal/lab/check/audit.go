@@ -13,10 +13,12 @@ type bank struct {
 	changed map[chain.Account]uint64
 	calls   []callEffect // of every call to an application
 	called  int          // how many of those it has had
+	// rawCalls says that calls also has those to a raw guest, since the run's guest is meant to be faulty.
+	rawCalls bool
 }
 
 func (c *checker) newBank() *bank {
-	return &bank{start: c.Genesis.Balances(), changed: map[chain.Account]uint64{}, calls: c.calls}
+	return &bank{start: c.Genesis.Balances(), changed: map[chain.Account]uint64{}, calls: c.calls, rawCalls: c.Note.FaultyGuest}
 }
 
 func (b *bank) balance(a chain.Account) uint64 {
@@ -40,7 +42,7 @@ func (b *bank) handle(m chain.Message) uint32 {
 	switch {
 	case m.IsData():
 		return abi.Invalid
-	case m.App() > 0:
+	case m.App() > 0, m.Type() == abi.Call && b.rawCalls:
 		return b.call()
 	case debits && b.balance(m.From) < m.Amount:
 		return abi.Overdraft
@@ -80,6 +82,10 @@ type settlement struct {
 	saved, sold, settled uint64 // heights
 	sale                 chain.Sale
 	paid                 bool
+
+	// A withdrawal that became a debt counts as settled by its page. cleared is the block that then paid it or wrote it off.
+	debt    *chain.Debt
+	cleared uint64
 }
 
 // settlements are each epoch's withdrawals, by their numbers.
@@ -126,6 +132,7 @@ func (c *checker) audit() settlements {
 			}
 			owed -= c.settle(all[p.Epoch], p, b.Height)
 		}
+		owed -= c.clearDebts(all, b)
 		for _, r := range o.Refunds {
 			// All the money there is fits in one balance, so Kestrel accepts every deposit.
 			c.report(WrongPayout, b.Height, "message %d of epoch %d, a deposit of %d that Kestrel accepted, was refunded", r.Message, r.Epoch, r.Amount)
@@ -155,7 +162,7 @@ func withdrawalsIn(b *chain.Block) (withdrawals []chain.Entry) {
 	return withdrawals
 }
 
-// settle checks one payout, and returns the debt that it should have cleared.
+// settle checks one payout, and returns the sum that it should have taken from the escrow.
 func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64) uint64 {
 	if int(p.Number) >= len(withdrawals) {
 		c.report(WrongPayout, height, "epoch %d has no withdrawal %d, yet it was settled as %+v", p.Epoch, p.Number, p.Record)
@@ -167,12 +174,16 @@ func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64
 		return 0
 	}
 	s.settled, s.paid = height, p.Paid()
+	if p.Status == statusOwed {
+		p.Status = abi.Accepted
+		c.noteDebt(s, p)
+	}
 	c.checkPayee(s, p, height)
 	if p.Record != s.deserve {
 		c.report(WrongPayout, height, "withdrawal %d of epoch %d, from account %d and saved in block %d, was settled as %+v, not %+v",
 			p.Number, p.Epoch, s.from, s.saved, p.Record, s.deserve)
 	}
-	if s.deserve.Status != abi.Accepted {
+	if s.deserve.Status != abi.Accepted || s.debt != nil {
 		return 0
 	}
 	return s.deserve.Amount

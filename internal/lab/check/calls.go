@@ -34,7 +34,7 @@ type callWatcher struct {
 
 // watchCalls returns the effect of every call to an application, in order.
 func (c *checker) watchCalls(ctx context.Context, epochs []*epoch) ([]callEffect, error) {
-	if !epochs[len(epochs)-1].terms.Constants.Kernel() {
+	if !epochs[len(epochs)-1].terms.Constants.Kernel() && !c.Note.FaultyGuest {
 		return nil, nil
 	}
 	w := &callWatcher{checker: c, bank: c.newBank(), holdings: map[uint32]uint64{}}
@@ -59,7 +59,7 @@ func (w *callWatcher) watchEpoch(ctx context.Context, e *epoch) error {
 		if m.Type() == abi.Block {
 			w.accounts = m.From
 		}
-		if m.App() == 0 {
+		if m.IsData() || m.App() == 0 && (m.Type() != abi.Call || !w.Note.FaultyGuest) {
 			w.live.Append(m.Chunk())
 		} else if err := w.watchCall(ctx, e, m); err != nil {
 			return err
@@ -89,7 +89,7 @@ func (w *callWatcher) watchCall(ctx context.Context, e *epoch, m chain.Message) 
 			effect.moved[a] = change
 		}
 	}
-	if why := w.brokenPromise(m, effect); why != "" {
+	if why := w.brokenPromise(m, effect); why != "" && m.App() > 0 {
 		w.report(WrongCall, max(e.closed, e.opened), "message %d of epoch %d, a call to application %d, %s", number, e.number, m.App(), why)
 	}
 	w.bank.calls = append(w.bank.calls, effect)

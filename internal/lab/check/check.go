@@ -9,10 +9,10 @@
 //     outcome (model.go; game.go and spans.go for the graph and its timers;
 //     users.go and market.go for fees, admission and sales; tree.go,
 //     agreement.go and records.go for the rules of continuous settlement;
-//     amend.go for amendments; kernel.go for applications; votes.go and
+//     amend.go for amendments; debts.go for debts; witnesses.go for the wait; kernel.go for applications; votes.go and
 //     buckets.go for docs/votes.md, whose promises are in electors.go);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
-//     request that it settles (audit.go, sales.go). What a call to an application
+//     request that it settles (audit.go, sales.go, creditors.go). What a call to an application
 //     moved, it takes from the machine, and holds to the kernel's promises (calls.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);
 //   - the clients' submissions and reads must fit the blocks (clients.go,
@@ -105,7 +105,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		return nil, truthErr
 	}
 
-	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused, Continuity: played.Continuity, Calls: c.measureCalls()}
+	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused, Continuity: played.Continuity, Calls: c.measureCalls(), Debts: c.measureDebts()}
 	games := report.sortGames(played.games, truths)
 	var lost []uint64
 	var paid uint64 // the block that paid the epoch before

@@ -243,6 +243,8 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 	case chain.OK, chain.Busy, chain.Expired, chain.FarExpiry, chain.NoFunds:
 	case chain.FeeRaised:
 		c.checkFeeRaised(s)
+	case chain.EscrowShort:
+		c.checkEscrowShort(s)
 	case chain.BadSignature, chain.WrongChain:
 		c.report(WrongRefusal, 0, "replica %s refused the well-signed move %s as %s", s.Replica, s.ids[0], answer.String())
 	default:

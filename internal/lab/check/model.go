@@ -49,6 +49,7 @@ type model struct {
 	leaving  map[chain.Account]leaving
 	sales    map[withdrawalID]chain.Sale
 	sent     map[chain.Account][]sent
+	debts    []chain.Debt
 	headers  []chain.Hash // of the blocks so far, which the caller adds
 
 	open        inbox
@@ -212,6 +213,7 @@ func (m *model) takeSlot(e chain.Entry) *breach {
 }
 
 func (m *model) endBlock(tick bool) chain.Outcome {
+	m.endDebts()
 	if tick {
 		m.ticks++
 	}
@@ -378,7 +380,7 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	}
 	var sum uint64
 	owed, escrow := m.uncovered(move.Epoch), m.outcome.Escrow-m.depositedAfter(move.Epoch)
-	if out.uncovered[move.Number] > 0 && owed > escrow {
+	if out.uncovered[move.Number] > 0 && owed > escrow && !m.keepsDebts() {
 		return broke(Conservation, "page %d of epoch %d waits for an escrow of %d, which holds %d", move.Number, move.Epoch, owed, escrow)
 	}
 	var payouts []chain.Payout
@@ -398,11 +400,16 @@ func (m *model) payPage(move chain.PayPage) *breach {
 		}
 		payouts = append(payouts, p)
 	}
-	if sum > escrow {
+	if sum > escrow && !m.keepsDebts() {
 		out.uncovered[move.Number] = sum
 		return nil
 	}
 	delete(out.uncovered, move.Number)
+	out.paid[move.Number] = m.height
+	if sum > escrow || !ofDeposits && saturatingSum(sum, m.sumOfDebts()) > escrow {
+		m.owe(payouts, refunds)
+		return nil
+	}
 	for _, p := range payouts {
 		if p.Status == abi.Accepted {
 			m.balances[p.Payee] += p.Amount
@@ -413,7 +420,6 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	}
 	m.outcome.Refunds = append(m.outcome.Refunds, refunds...)
 	m.outcome.Escrow, m.outcome.Payouts = m.outcome.Escrow-sum, append(m.outcome.Payouts, payouts...)
-	out.paid[move.Number] = m.height
 	return nil
 }
 

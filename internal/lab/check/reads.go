@@ -94,8 +94,14 @@ func (c *checker) withdrawalAt(height uint64, id chain.MoveID, applied map[chain
 		return w
 	}
 	s := settled[at.epoch][at.number]
-	if s.settled <= height {
+	switch {
+	case s.settled > height:
+	case s.debt == nil:
 		w.Settled, w.Paid = s.settled, s.paid
+	case s.cleared == 0 || s.cleared > height:
+		w.Owed = record.Owed{Payee: c.keyOf(s.debt.Payee), Amount: s.debt.Amount}
+	default:
+		w.Settled, w.Paid = s.cleared, s.paid
 	}
 	if s.sold > 0 {
 		w.Sale = record.Sale{Buyer: c.keyOf(s.sale.Buyer), Price: s.sale.Price, Arrived: s.sale.Arrived}

@@ -23,6 +23,7 @@ type Report struct {
 	Figures
 	Continuity
 	Calls
+	Debts
 
 	// These are from the request to the escrow's payout, over all epochs.
 	RequestWaitP50S float64 `json:"request_wait_p50_s"`

@@ -169,7 +169,9 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	m.headers, w.built = append(m.headers, b.Hash()), append(w.built, b)
 	m.adoptOrder(playing, &b.Outcome, &want)
 	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || b.Tick != tick {
-		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
+		var c checker
+		c.reportOutcome(b.Height, &b.Outcome, &want)
+		w.t.Fatalf("block %d, whose tick is %t and which records %d: %v", b.Height, b.Tick, b.Recorded, c.violations())
 	}
 	w.compareOrders(mirror, playing, *b)
 	if w.random.IntN(10) == 0 {

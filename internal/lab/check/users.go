@@ -17,6 +17,9 @@ func (m *model) userMove(e chain.Entry) (b *breach) {
 	case e.Tip > m.supply: // and a sum of fees might wrap
 		return broke(IllegalMove, "its tip of %d is more than all the money there is", e.Tip)
 	}
+	if b := m.refusedInDebt(e.Move); b != nil {
+		return b
+	}
 	price, opened, b := m.openFor(e.Move)
 	if b != nil {
 		return b
@@ -69,7 +72,10 @@ func (m *model) charge(from chain.Account, fee, amount uint64) *breach {
 var noAmount = broke(IllegalMove, "its amount is 0")
 
 func (m *model) pay(from chain.Account, move chain.Pay, fee uint64) *breach {
-	if move.To == chain.Escrow && (m.refunds() || m.CloseBlocks > 0) && move.Amount > 0 {
+	if move.To == chain.Escrow && (m.refunds() || m.CloseBlocks > 0 || m.keepsDebts()) && move.Amount > 0 {
+		if m.repairIsDue() {
+			return broke(IllegalMove, "it tops up the escrow while a repair is due")
+		}
 		b := m.charge(from, fee, move.Amount)
 		if b == nil {
 			m.outcome.Escrow += move.Amount

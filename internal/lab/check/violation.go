@@ -17,6 +17,7 @@ const (
 	WrongPayout    Rule = "wrong_payout"    // a payout is not what its request deserved
 	PaidEarly      Rule = "paid_early"      // the escrow paid against an epoch that was not confirmed
 	WrongSale      Rule = "wrong_sale"      // a sale is not on the terms of its withdrawal's quotes
+	WrongDebt      Rule = "wrong_debt"      // a withdrawal was left owed with no shortfall, or its debt was not cleared as promised
 	BadBuy         Rule = "bad_buy"         // an honest provider bought a withdrawal that is not accepted
 	WrongBalance   Rule = "wrong_balance"   // the guest's balances are not the model's
 	WrongCall      Rule = "wrong_call"      // a call to an application did what the kernel promises that none can
@@ -54,7 +55,7 @@ const (
 // promise is the number, in the README's list, of the promise that r serves.
 func (r Rule) promise() int {
 	switch r {
-	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongAgreement, WrongRoll,
+	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, WrongDebt, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongAgreement, WrongRoll,
 		WrongTally, WrongSettlement, Outvoted:
 		return 1
 	case Deadline, SlowMove, SlowSettlement, NoTicks, WrongRefusal:

@@ -189,15 +189,11 @@ func (w *voters) compareVoters() {
 
 // Both are offered tallies and settlements, legal or not, while seats lie, fall silent, come and go, and terms change.
 func TestTheModelAndTheLedgerCountTheSameVotes(t *testing.T) {
-	seen, seeds := map[string]int{}, uint64(12)
+	seen, seeds := sightings{}, uint64(12)
 	if needs.Long() {
 		seeds = 120
 	}
-	saw := func(what string, happened bool) {
-		if seen[what] += 0; happened {
-			seen[what]++
-		}
-	}
+	saw := seen.add
 	for seed := range seeds {
 		w := newVoters(t, seed, seed%3 < 2)
 		for m := w.model; m.height < 400; {
@@ -219,12 +215,7 @@ func TestTheModelAndTheLedgerCountTheSameVotes(t *testing.T) {
 			saw("votes turned on", voted != m.votes())
 		}
 	}
-	for what, times := range seen {
-		if times < 3 {
-			t.Errorf("%s came only %d times", what, times)
-		}
-	}
-	t.Log(seen)
+	seen.want(t, 3)
 }
 
 // replayVotes has a new model follow some blocks, on a run whose notes say that no fault came.

@@ -13,9 +13,9 @@ var rejections = map[uint32]string{
 }
 
 // checkWatchers holds each verdict and balance that a watcher gave to the checker's own
-// books, and counts them. It runs last, since an alarm is false only if nothing else is wrong.
+// books, and counts them. It runs last, since an alarm is false only if nothing else is wrong, and no guest has made money.
 func (c *checker) checkWatchers() (count int) {
-	reads, sound := map[uint64][]record.Read{}, len(c.violations()) == 0
+	reads, sound := map[uint64][]record.Read{}, len(c.violations()) == 0 && !c.madeMoney()
 	for _, client := range c.Clients {
 		for _, r := range client.Reads {
 			if r.Watched != nil {

@@ -158,5 +158,9 @@ func askWithdrawal(ctx context.Context, c *client.Client, s subject) (record.Rea
 		said.Sale = record.Sale{Price: sale.Price, Arrived: sale.Arrived}
 		_ = said.Sale.Buyer.UnmarshalText([]byte(sale.Buyer)) // if it is no address, the checker finds the wrong buyer
 	}
+	if owed := w.GetOwed(); owed != nil {
+		said.Owed.Amount = owed.Amount
+		_ = said.Owed.Payee.UnmarshalText([]byte(owed.Payee)) // likewise
+	}
 	return record.Read{Height: answer.Height, Withdrawal: said}, nil
 }

@@ -115,6 +115,13 @@ type Withdrawal struct {
 	Settled uint64       `json:"settled"` // the block that paid or rejected it, or 0
 	Paid    bool         `json:"paid"`
 	Sale    Sale         `json:"sale,omitzero"`
+	Owed    Owed         `json:"owed,omitzero"`
+}
+
+// Owed is what a replica said of a withdrawal that is a debt.
+type Owed struct {
+	Payee  chain.Key `json:"payee"`
+	Amount uint64    `json:"amount"`
 }
 
 // Sale is what a replica said of a withdrawal's purchase.
@@ -149,6 +156,8 @@ type Note struct {
 	Providers []chain.Key `json:"providers,omitempty"`
 	// Complete says that everyone else's submissions are.
 	Complete bool `json:"complete,omitempty"`
+	// FaultyGuest says that the run installs a raw guest whose calls make money.
+	FaultyGuest bool `json:"faulty_guest,omitempty"`
 	// Unfinished counts the observers that have yet to fetch every block that an answer names. Each adds 1 as it starts, and -1 when it has.
 	Unfinished int `json:"unfinished,omitempty"`
 	// Epochs says that the run lasted until this many epochs should have been
@@ -177,6 +186,7 @@ func (n *Note) add(more Note) {
 	n.Honest = append(n.Honest, more.Honest...)
 	n.Providers = append(n.Providers, more.Providers...)
 	n.Complete = n.Complete || more.Complete
+	n.FaultyGuest = n.FaultyGuest || more.FaultyGuest
 	n.Unfinished += more.Unfinished
 	n.Epochs = max(n.Epochs, more.Epochs)
 	n.Imposed = append(n.Imposed, more.Imposed...)
