@@ -77,12 +77,12 @@ func (c *DebtChanges) read(r *wire.Reader) {
 }
 
 // Repairs reports whether t installs a guest or writes off debts, and changes nothing else of old but the edition, with the votes that come with that.
-// Blocks replay by this, so what WithVotes gives to a stored chain must never change.
+// Blocks replay by this, so what WithWindowForVotes gives to a stored chain must never change.
 func (t *Terms) Repairs(old *Terms) bool {
 	c := old.Constants
 	c.Rules = t.Constants.Rules
 	if c.Voting() && !old.Constants.Voting() {
-		c = c.WithVotes()
+		c = c.WithWindowForVotes()
 	}
 	repaired := *old
 	repaired.Follows, repaired.Constants, repaired.WriteOff = t.Follows, c, t.WriteOff

@@ -81,8 +81,8 @@ func (m *model) amend(move chain.Amend) *breach {
 		return broke(IllegalMove, "it changes a constant as no amendment may")
 	case !keysMayFollow(old, next):
 		return broke(IllegalMove, "its council, quorum, defenders, seats or stipend are not allowed")
-	case len(next.WriteOff) > mostWriteOffs || len(next.WriteOff) > 0 && next.Constants.Rules < fifthEdition:
-		return broke(IllegalMove, "it writes off too many payees, or on an edition that has no debts")
+	case !soundKeys(next.WriteOff, mostWriteOffs) || len(next.WriteOff) > 0 && next.Constants.Rules < fifthEdition:
+		return broke(IllegalMove, "its payees to write off are not allowed, or its edition has no debts")
 	case !guestMayFollow(old, next), !kernelMayFollow(old, next):
 		return broke(IllegalMove, "its guest is not allowed")
 	}
@@ -100,13 +100,19 @@ func constantsMayFollow(old, next chain.Constants) bool {
 		staysOn(old.CloseBlocks, next.CloseBlocks) && staysOn(old.RecordEpochs, next.RecordEpochs) && staysOn(old.PipelineTicks, next.PipelineTicks)
 }
 
-func keysMayFollow(old, next *terms) bool {
-	for _, keys := range [][]chain.Key{next.Council, next.Defenders} {
-		for i, key := range keys {
-			if i == mostKeys || key.SmallOrder() || slices.Index(keys, key) < i {
-				return false
-			}
+// soundKeys reports whether there are at most so many, which are distinct and not of small order.
+func soundKeys(keys []chain.Key, most int) bool {
+	for i, key := range keys {
+		if i == most || key.SmallOrder() || slices.Index(keys, key) < i {
+			return false
 		}
+	}
+	return true
+}
+
+func keysMayFollow(old, next *terms) bool {
+	if !soundKeys(next.Council, mostKeys) || !soundKeys(next.Defenders, mostKeys) {
+		return false
 	}
 	seats := old.Constants.Seats
 	for _, key := range next.Defenders {

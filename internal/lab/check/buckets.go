@@ -86,7 +86,7 @@ func (m *model) turnBuckets() {
 	if bucketOf(m.played()) == bucketOf(&m.terms.of(m.open.epoch-2).Constants) {
 		return
 	}
-	m.freshAt, m.sparedTicks = m.ticks, 0
+	m.freshAt, m.filledAt, m.sparedTicks = m.ticks, m.height, 0
 	for _, s := range m.seats {
 		s.voter, s.silence = voter{}, 0
 	}

@@ -59,7 +59,7 @@ func (w *callWatcher) watchEpoch(ctx context.Context, e *epoch) error {
 		if m.Type() == abi.Block {
 			w.accounts = m.From
 		}
-		if m.IsData() || m.App() == 0 && (m.Type() != abi.Call || !w.Note.FaultyGuest) {
+		if m.App() == 0 && (m.Type() != abi.Call || !w.Note.FaultyGuest) {
 			w.live.Append(m.Chunk())
 		} else if err := w.watchCall(ctx, e, m); err != nil {
 			return err

@@ -73,7 +73,8 @@ func (m *model) endDebts() {
 		}
 		return drops
 	})
-	if len(changes.WrittenOff) == 0 && within(m.outcome.Escrow, m.sumOfDebts(), m.depositedAfter(m.paid())) {
+	spare := m.outcome.Escrow - min(m.outcome.Escrow, m.depositedAfter(m.paid()))
+	if len(changes.WrittenOff) == 0 && m.sumOfDebts() <= spare {
 		count := min(len(m.debts), blockDebts)
 		for _, d := range m.debts[:count] {
 			m.payDebt(d)
@@ -97,25 +98,46 @@ func (m *model) payDebt(d chain.Debt) {
 func repairs(old, next *terms) bool {
 	c := old.Constants
 	if c.CloseBlocks > 0 && c.Rules < fifthEdition && next.Constants.Rules >= fifthEdition {
-		c = withVotes(c, next.Constants.Rules)
+		c = withWindowForVotes(c, next.Constants.Rules)
 	}
 	c.Rules = next.Constants.Rules
 	same := slices.Equal(old.Council, next.Council) && old.Quorum == next.Quorum && slices.Equal(old.Defenders, next.Defenders) && old.Stipend == next.Stipend
 	return (len(next.Image) > 0 || len(next.WriteOff) > 0) && same && c == next.Constants
 }
 
-// withVotes has the constants that a repair must give to a continuous chain that it brings votes.
+// withWindowForVotes has the constants that a repair must give to a continuous chain that it brings votes.
+func withWindowForVotes(old chain.Constants, edition uint64) chain.Constants {
+	for c := old; c.Window < 2*old.Window; c.Window++ {
+		if c.DormantTicks = max(c.DormantTicks, c.Window); c.LapseTicks > 0 {
+			c.LapseTicks = max(c.LapseTicks, 4*c.DormantTicks)
+		}
+		if voting := withVotes(withRecordEpochs(c), edition); voting.Validate() == nil {
+			return voting
+		}
+	}
+	return old
+}
+
+const mostRecordEpochs = 4096
+
+// withRecordEpochs raises record_epochs until the constants are valid, if that is enough.
+func withRecordEpochs(c chain.Constants) chain.Constants {
+	for more := c; more.RecordEpochs <= mostRecordEpochs; more.RecordEpochs++ {
+		if more.Validate() == nil {
+			return more
+		}
+	}
+	return c
+}
+
 func withVotes(c chain.Constants, edition uint64) chain.Constants {
-	const mostRecordEpochs = 4096
 	old, shortGrace := c, 2*c.TicksPerMove
 	c.Rules, c.CloseBlocks, c.VoteTicks = edition, roundUp(c.Window, 4064), shortGrace
 	if c.PipelineTicks == 0 {
 		c.PipelineTicks = max(roundUp(c.Window, 10), shortGrace)
 	}
 	c.RecordEpochs = min(old.RecordEpochs*old.CloseBlocks/c.CloseBlocks, mostRecordEpochs)
-	for c.RecordEpochs < mostRecordEpochs && c.Validate() != nil {
-		c.RecordEpochs++
-	}
+	c = withRecordEpochs(c)
 	for c.VoteTicks = max(30, shortGrace); c.VoteTicks > shortGrace && c.Validate() != nil; {
 		c.VoteTicks--
 	}

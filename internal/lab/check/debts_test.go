@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
 // newDebtors makes twins whose outboxes ask for more than the escrow holds. Seeds take turns at hourly and continuous chains, of editions 3 to 5.
@@ -28,6 +29,9 @@ func newDebtors(t *testing.T, seed uint64) *voters {
 		if c.VoteTicks == 0 {
 			c.PipelineTicks, c.RecordEpochs = 0, 3
 		}
+	}
+	if seed%8 == 4 && c.VoteTicks == 0 {
+		c.AbsenceBudget, c.RecordEpochs = 7, 40 // The window is then too short for votes.
 	}
 	w.twins = newTwins(w.stage, seed)
 	w.sound = seed%5 > 0
@@ -64,11 +68,11 @@ func (w *voters) drawRepair() chain.Entry {
 	t.Follows, t.Image, t.WriteOff = m.inForce().Enactment, nil, pick(w.twins, nil, []chain.Key{key(bob)}, []chain.Key{key(alice), key(honest), key(20)})
 	if c := &t.Constants; c.Rules < 5 && w.random.IntN(4) > 0 {
 		c.Rules = 5
-		*c = c.WithVotes()
+		*c = c.WithWindowForVotes()
 	}
 	switch w.random.IntN(10) {
 	case 0:
-		t.Constants.MoveFee = pick[uint64](w.twins, 1, 2, 5)
+		t.Constants.MoveFee = pick[uint64](w.twins, 1, 2, 5, 5)
 	case 1:
 		*pick(w.twins, &t.Constants.RecordEpochs, &t.Constants.PipelineTicks, &t.Constants.CloseBlocks, &t.Stipend)++
 	case 2, 3, 4:
@@ -102,10 +106,95 @@ func TestTheModelAndTheLedgerKeepTheSameDebts(t *testing.T) {
 			seen.add("a notice that waits", m.announced != nil && m.noticeWaits())
 			seen.add("a repair in debt", owing && len(m.terms) > amendments)
 			seen.add("a repair that brings votes", owing && len(m.terms) > amendments && m.VoteTicks > 0 && !m.votes())
+			seen.add("a repair that lengthens the window", owing && m.Window > w.Genesis.Constants.Window)
+			seen.add("a fee that a rise has spared", m.MoveFee == 5 && slices.ContainsFunc(o.Charges, func(c chain.Charge) bool { return c.Fee == 1 }))
 			seen.add("a repair whose old epochs are unpaid", m.announced == nil && m.repairIsDue())
 		}
 	}
 	seen.want(t, 1)
+}
+
+// The seeds give chains that owe, pay and write off.
+func TestTheModelFindsPlantedErrorsInDebts(t *testing.T) {
+	var chains []*voters
+	for _, seed := range []uint64{0, 3, 6} {
+		w := newDebtors(t, seed)
+		for range 120 {
+			w.offer(w.drawShortfall())
+		}
+		if found := w.replayVotes(func(*model, []*chain.Block) {}); hasRule(found, WrongOutcome) || hasRule(found, Conservation) || hasRule(found, IllegalMove) {
+			t.Fatalf("chain %d: %v", seed, found)
+		}
+		chains = append(chains, w)
+	}
+	inDebt := func(move chain.Move) func(*model, []*chain.Block) {
+		return func(_ *model, blocks []*chain.Block) {
+			if i := slices.IndexFunc(blocks, func(b *chain.Block) bool { return b.Outcome.Debts.Sum > 0 }); i >= 0 && i+1 < len(blocks) {
+				next := blocks[i+1]
+				next.Entries = slices.Insert(next.Entries, 0, chain.Entry{Sender: key(alice), Expiry: next.Height, Move: move})
+			}
+		}
+	}
+	for name, planted := range map[string]struct {
+		rule  Rule
+		plant func(*model, []*chain.Block)
+	}{
+		"a deposit is saved behind debts": {IllegalMove, inDebt(chain.Deposit{To: key(alice), Amount: 1})},
+		"a debt is forgotten":             {Conservation, inBlocks(func(b *chain.Block) { b.Outcome.Debts.Sum /= 2 })},
+		"a covered debt stays unpaid":     {WrongOutcome, inBlocks(func(b *chain.Block) { b.Outcome.Debts.Paid = nil })},
+		"a write-off is paid": {WrongOutcome, inBlocks(func(b *chain.Block) {
+			b.Outcome.Debts.Paid = slices.Concat(b.Outcome.Debts.Paid, b.Outcome.Debts.WrittenOff)
+		})},
+		"a debt is paid out of nothing": {Conservation, func(m *model, _ []*chain.Block) {
+			m.debts = []chain.Debt{{Epoch: 1, Status: abi.Accepted, Amount: 1 << 40}}
+		}},
+		"a top-up precedes a repair": {IllegalMove, inBlocks(func(b *chain.Block) {
+			if i := slices.IndexFunc(b.Entries, func(e chain.Entry) bool { return e.Move.Kind() == chain.KindAmend }); i >= 0 {
+				b.Entries = slices.Insert(b.Entries, i+1, chain.Entry{Sender: key(alice), Expiry: b.Height, Move: chain.Pay{To: chain.Escrow, Amount: 1}})
+			}
+		})},
+	} {
+		if !slices.ContainsFunc(chains, func(w *voters) bool { return hasRule(w.replayVotes(planted.plant), planted.rule) }) {
+			t.Errorf("%s, and no chain shows %s", name, planted.rule)
+		}
+	}
+}
+
+// Bob's withdrawal of 150 becomes a debt in block 1, and block 2 does something about it.
+func TestTheAuditFindsPlantedErrorsInDebts(t *testing.T) {
+	debt := chain.Debt{Epoch: 1, Status: abi.Accepted, Payee: bob, Amount: 150}
+	less, toAlice := debt, debt
+	less.Amount, toAlice.Payee = 149, alice
+	type debts = []chain.Debt
+	for name, planted := range map[string]struct {
+		changes chain.DebtChanges
+		named   int
+		honest  bool
+		rule    Rule
+	}{
+		"it is paid":                    {changes: chain.DebtChanges{Paid: debts{debt}}},
+		"it is written off":             {changes: chain.DebtChanges{WrittenOff: debts{debt}}, named: bob},
+		"no guest has made money":       {honest: true, rule: WrongDebt},
+		"it is paid in part":            {changes: chain.DebtChanges{Paid: debts{less}}, rule: WrongDebt},
+		"it is paid to another":         {changes: chain.DebtChanges{Paid: debts{toAlice}}, rule: WrongDebt},
+		"it is paid twice":              {changes: chain.DebtChanges{Paid: debts{debt, debt}}, rule: PaidTwice},
+		"the terms name somebody else":  {changes: chain.DebtChanges{WrittenOff: debts{debt}}, named: alice, rule: WrongDebt},
+		"it is paid and is written off": {changes: chain.DebtChanges{Paid: debts{debt}, WrittenOff: debts{debt}}, named: bob, rule: PaidTwice},
+	} {
+		c := &checker{Record: newStage(t).Record, keys: func() []chain.Key { return keys[:] }, calls: []callEffect{{moved: map[chain.Account]uint64{liar: 1000}}}}
+		c.Note.FaultyGuest = !planted.honest
+		c.terms = enactments{{}, {Terms: &chain.Terms{WriteOff: []chain.Key{key(planted.named)}}, Enactment: chain.Enactment{Since: 2}}}
+		all := settlements{1: {{deserve: chain.Record{Status: abi.Accepted, To: bob, Amount: 150}, saved: 1}}}
+		c.settle(all[1], chain.Payout{Epoch: 1, Record: chain.Record{Status: statusOwed, To: bob, Amount: 150}, Payee: bob}, 1)
+		c.clearDebts(all, &chain.Block{Header: chain.Header{Height: 2}, Outcome: chain.Outcome{Epoch: 2, Debts: planted.changes}})
+		if found := c.violations(); (len(found) > 0) != (planted.rule != "") || len(found) > 0 && found[0].Rule != planted.rule {
+			t.Errorf("%s: %v", name, found)
+		}
+		applied := map[chain.MoveID]place{{}: {height: 1, epoch: 1, kind: chain.KindWithdraw}}
+		if w := c.withdrawalAt(1, chain.MoveID{}, applied, all); w.Settled > 0 || w.Paid || w.Owed != (record.Owed{Payee: key(bob), Amount: 150}) {
+			t.Errorf("%s: after block 1 a replica must say %+v", name, w)
+		}
+	}
 }
 
 // sightings count how often a random test has reached each case.

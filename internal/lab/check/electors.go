@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -54,6 +55,41 @@ func (c *checker) checkKept(all *budgets, b *chain.Block, m *model) {
 			c.report(Outvoted, b.Height, "the honest seat %s has lost only %d ticks of the last %d, but its bucket holds %d tokens of %d, and may lack only %d",
 				key, len(has.lost), shape.span, m.tokens(s), shape.full, shape.cover)
 			has.exceeded = true
+		}
+	}
+}
+
+// silence is what a seat has cost since it last voted, came, changed its key, or had its bucket filled.
+type silence struct {
+	playing chain.Key
+	missed  uint64 // the first epoch to close since then
+	ticks   uint64 // the counted ticks since that close, outside disputes and waits
+}
+
+// silences are by the seats' owners.
+type silences map[chain.Key]*silence
+
+// checkBroken holds the rules to their promise that a dead or stuck seat delays users for one window, and then no more.
+// So it has no veto once a window has passed since the first epoch that it missed, or a game has confirmed that epoch or a later one.
+func (c *checker) checkBroken(all silences, b *chain.Block, m *model) {
+	maps.DeleteFunc(all, func(key chain.Key, _ *silence) bool { return m.seats[key] == nil || !m.votes() })
+	if !m.votes() {
+		return
+	}
+	for key, s := range m.seats {
+		quiet := all[key]
+		if quiet == nil || s.talliedAt == m.height || m.filledAt == m.height || s.playing != quiet.playing {
+			all[key] = &silence{playing: s.playing, missed: m.open.epoch}
+			continue
+		}
+		if b.Tick && m.unpaidAtStart && quiet.missed < b.Outcome.Epoch && !m.contested() && m.sparedTicks == 0 {
+			quiet.ticks++
+		}
+		won := slices.ContainsFunc(b.Outcome.Confirmations(), func(won chain.Confirmation) bool { return !won.Settled() && won.Epoch >= quiet.missed })
+		if m.wary == 0 && m.tokens(s) > 0 && (won || quiet.ticks > m.played().Window) {
+			c.report(SecondWindow, b.Height, "the seat %s has not voted since before epoch %d closed, and has cost a window, but its bucket still holds %d tokens",
+				key, quiet.missed, m.tokens(s))
+			delete(all, key)
 		}
 	}
 }

@@ -34,6 +34,7 @@ func (c *checker) replay(m *model) replayed {
 	c.checkBalances(m, reads[0])
 	seated := map[chain.Key]uint64{} // the last block at whose start each had a seat
 	spending := budgets{seats: map[chain.Key]*budget{}}
+	quiet := silences{}
 	for _, b := range c.blocks {
 		seats := slices.Collect(maps.Keys(m.seats))
 		for _, key := range seats {
@@ -63,6 +64,7 @@ func (c *checker) replay(m *model) replayed {
 		m.headers = append(m.headers, b.Hash())
 		c.checkBalances(m, reads[b.Height])
 		c.checkKept(&spending, b, m)
+		c.checkBroken(quiet, b, m)
 		r.counted[b.Height] = b.Tick && m.unpaidAtStart
 		if r.observe(b, m, seats); r.DormantSeatsMax > 0 {
 			r.firstDormant = cmp.Or(r.firstDormant, b.Height)

@@ -29,6 +29,7 @@ const (
 	WrongTally      Rule = "wrong_tally"      // a vote was counted that does not fit the ledger, or that its seat did not sign
 	WrongSettlement Rule = "wrong_settlement" // an epoch was settled without every elector's vote, or over a claim
 	Outvoted        Rule = "outvoted"         // an honest seat within its budgets ran low on tokens
+	SecondWindow    Rule = "second_window"    // a seat that has stopped voting kept its veto for more than a window
 	SlowSettlement  Rule = "slow_settlement"  // a tick left out a settlement that was due
 
 	Deadline     Rule = "deadline"      // a withdrawal was paid late, or never
@@ -58,7 +59,7 @@ func (r Rule) promise() int {
 	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, WrongDebt, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongAgreement, WrongRoll,
 		WrongTally, WrongSettlement, Outvoted:
 		return 1
-	case Deadline, SlowMove, SlowSettlement, NoTicks, WrongRefusal:
+	case Deadline, SlowMove, SlowSettlement, SecondWindow, NoTicks, WrongRefusal:
 		return 2
 	case Lost, PaidTwice, AppliedTwice, Fork:
 		return 3

@@ -36,6 +36,7 @@ type voting struct {
 	settledAt    uint64  // the height of the last settlement
 	unsettled    bool    // The last block's entries left a settlement due.
 	keptRecord   uint64  // the epoch that was recorded before the newest one, for as long as it is kept
+	filledAt     uint64  // the height at which all buckets were last filled
 	freshAt      uint64  // So many ticks had ended when the buckets last started afresh.
 	sparedTicks  uint64  // So many more counted ticks are spared.
 }
@@ -68,6 +69,7 @@ func (m *model) leadVoting(move chain.Move) *breach {
 }
 
 func (m *model) fillBuckets() {
+	m.filledAt = m.height
 	for _, s := range m.seats {
 		s.spent, s.joining = 0, false
 	}

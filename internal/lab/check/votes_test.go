@@ -293,6 +293,36 @@ func TestTheModelFindsPlantedErrorsInVotes(t *testing.T) {
 	}
 }
 
+// The rules must keep that promise on random chains, whose seats fall silent amid disputes, restores and amendments.
+func TestASilentSeatCostsOneWindow(t *testing.T) {
+	seeds, planted := uint64(4), false
+	if needs.Long() {
+		seeds = 60
+	}
+	for seed := range seeds {
+		w := newVoters(t, seed, seed%3 < 2)
+		var sound, lenient checker
+		all, others := silences{}, silences{}
+		for m := w.model; m.height < 300; {
+			w.offer(w.drawBlock(seed%3 > 0))
+			b := w.built[len(w.built)-1]
+			sound.checkBroken(all, b, m)
+			refilled := *m
+			refilled.seats = map[chain.Key]*seat{}
+			for key, s := range m.seats {
+				refilled.seats[key] = &seat{playing: s.playing, voter: voter{talliedAt: s.talliedAt}}
+			}
+			lenient.checkBroken(others, b, &refilled)
+		}
+		if planted = planted || hasRule(lenient.violations(), SecondWindow); len(sound.violations()) > 0 {
+			t.Errorf("chain %d: %v", seed, sound.violations())
+		}
+	}
+	if !planted {
+		t.Error("buckets that never drain were not found")
+	}
+}
+
 func TestASettlementIsFalseOnlyIfItsEndIs(t *testing.T) {
 	for end, wrong := range map[chain.StateRoot]bool{{1}: false, {2}: true} {
 		var c checker

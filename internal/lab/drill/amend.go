@@ -16,12 +16,12 @@ import (
 
 // amend plays the council, which is the authority, for one of the scenario's amendments.
 func (d *director) amend(number int) error {
-	for !d.hasEnacted(uint64(number)) {
+	a := d.Amends[number]
+	for !d.hasEnacted(uint64(number)) || a.Repair && d.debts() == 0 {
 		if !wait.For(d.ctx, pollTime) {
 			return nil
 		}
 	}
-	a := d.Amends[number]
 	p, err := council.Begin(d.ctx, d.direct)
 	if err != nil {
 		return err
@@ -30,11 +30,15 @@ func (d *director) amend(number int) error {
 	if a.Stipend > 0 {
 		p.Terms.Defenders, p.Terms.Stipend = d.honestOwners(), a.Stipend
 	}
+	if a.Repair {
+		p.Terms.WriteOff = []chain.Key{chain.KeyOf(d.robber(greedyThief))}
+	}
 	if a.BringsKernel() {
 		err = p.InstallKernel()
 	} else if a.ELF != nil {
 		err = p.Install(a.ELF)
 		p.ClearScratch()
+		p.Terms.NoData = number+1 == d.Robbed() // The faulty guest takes data for a call.
 	}
 	if err = errors.Join(err, p.Check(), p.Sign(d.layout.Secrets[setup.AuthorityKey])); err == nil {
 		err = p.Announce(d.ctx, d.direct)
@@ -55,6 +59,7 @@ func (d *director) hasEnacted(amendments uint64) bool {
 
 // followAmendments takes the next block. It is called with the lock held.
 func (d *director) followAmendments(b *chain.Block) {
+	d.followDebts(b)
 	before := d.amended.InForce
 	if d.amended = b.Outcome.Amended; d.amended.InForce == before {
 		return

@@ -209,6 +209,9 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	if sellsWithNothing {
 		s.acting = append(s.acting, fastUser)
 	}
+	if s.Robbed() >= 0 {
+		s.acting = append(s.acting, theThieves)
+	}
 	start := func(who string, run func() error) {
 		running.Go(func() {
 			if err := run(); err != nil {
@@ -244,6 +247,9 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	for i := range s.hostile {
 		start("a "+hostileProvider, func() error { return s.undercut(i) })
 	}
+	if s.Robbed() >= 0 {
+		start(theThieves, s.robAndCover)
+	}
 	start(theTimetable, s.keepTime)
 	start(theUsers, func() error { return s.load.Run(s.ctx, s.public, s.out, client.AsExempt()) })
 	start(theAttackers, func() error { return s.attack.Run(s.ctx, s.public) })
@@ -257,7 +263,7 @@ func (s *supervisor) closeRecord(observer *record.Observer) error {
 		epochs = s.flow.paidEpoch
 	}
 	s.record.Note(record.Note{
-		Honest: s.honestOwners(), Providers: keysOf(s.buyers), Complete: true, Epochs: epochs, Imposed: s.censorship.imposed,
+		Honest: s.honestOwners(), Providers: keysOf(s.buyers), Complete: true, FaultyGuest: s.Robbed() >= 0, Epochs: epochs, Imposed: s.censorship.imposed,
 		Faulted: s.injector.faulted, Hindered: s.injector.hindrances.end(time.Now()), StarvedLeader: s.starvedLeader.lapses, StarvedHonest: s.starvedHonest.lapses,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)

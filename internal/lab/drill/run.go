@@ -31,6 +31,7 @@ type run struct {
 	disputes []*dispute // of the epochs that have closed, from the first
 	flow     *flow      // It takes their place on a continuous chain, and is nil on any other.
 	notes    []string
+	owed     uint64 // the sum of the debts
 
 	leader              int    // the index of the last replica that was seen to lead
 	firstTerm, lastTerm uint64 // in which one was; 0 until then

@@ -102,6 +102,7 @@ func (s *stage) found(guest []byte) (err error) {
 			users = append(users, genesis.Account{Key: chain.KeyOf(s.pennilessUser(number)), Kestrel: pennilessBalance})
 		}
 	}
+	users = append(users, s.fundRobbery()...)
 	s.genesis, err = setup.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority, Trial: true, Stake: s.AtHighestBond().Bond,
 		Users: users, Validators: slices.Compact(keysOf(s.keys)), Owners: s.honestOwners(), Providers: providers, Others: s.AttackPlan().Accounts(s.AtHighestBond()),

@@ -160,7 +160,7 @@ func askWithdrawal(ctx context.Context, c *client.Client, s subject) (record.Rea
 	}
 	if owed := w.GetOwed(); owed != nil {
 		said.Owed.Amount = owed.Amount
-		_ = said.Owed.Payee.UnmarshalText([]byte(owed.Payee)) // likewise
+		_ = said.Owed.Payee.UnmarshalText([]byte(owed.To)) // likewise
 	}
 	return record.Read{Height: answer.Height, Withdrawal: said}, nil
 }

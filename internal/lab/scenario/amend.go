@@ -18,6 +18,8 @@ type Amend struct {
 	Guest string         `toml:"guest"` // a file, builtInGuest or kernelGuest
 	// Stipend, unless it is 0, makes the honest validators defenders. The drill adds seats for them.
 	Stipend uint64 `toml:"stipend"`
+	// Repair has two thieves use the guest that is in force, which must be faulty.elf. The amendment then waits for their debts, and writes one off.
+	Repair bool `toml:"repair"`
 
 	Constants chain.Constants // with all that this table and those before it set, and the defenders' seats
 	ELF       []byte          // It is nil if the guest stays.
@@ -28,6 +30,11 @@ const builtInGuest, kernelGuest = "built-in", "kernel"
 
 // BringsKernel reports whether the amendment installs this release's kernel.
 func (a Amend) BringsKernel() bool { return a.Guest == kernelGuest }
+
+// Robbed is the index of the amendment that is a repair, or -1.
+func (s *Scenario) Robbed() int {
+	return slices.IndexFunc(s.Amends, func(a Amend) bool { return a.Repair })
+}
 
 // amendsToKernel is asked before the document is decoded.
 func amendsToKernel(d *document) bool {
@@ -74,6 +81,9 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 		}
 		if a.Guest != "" && !a.BringsKernel() && old.Kernel() {
 			return d.errorf(member(table, "guest"), "cannot follow the kernel")
+		}
+		if a.Repair && (i == 0 || s.Amends[i-1].ELF == nil || a.Guest == "" || !a.Constants.Has(chain.Debts) || s.Robbed() != i) {
+			return d.errorf(member(table, "repair"), "can come only once, must follow an amendment with a guest, and needs a guest and rules of at least 5")
 		}
 		if err := a.readGuest(dir); err != nil {
 			return d.errorf(member(table, "guest"), "%v", err)

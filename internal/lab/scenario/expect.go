@@ -120,6 +120,10 @@ type Limits struct {
 	AcceptedCallsPerS *float64 `toml:"accepted_calls_per_s"`
 	FailedCallProofs  *float64 `toml:"failed_call_proofs"`
 
+	DebtsMade       *float64 `toml:"debts_made"`
+	DebtsPaid       *float64 `toml:"debts_paid"`
+	DebtsWrittenOff *float64 `toml:"debts_written_off"`
+
 	Amendments      *float64 `toml:"amendments"`
 	Stipends        *float64 `toml:"stipends"`
 	RolledNodes     *float64 `toml:"rolled_nodes"`

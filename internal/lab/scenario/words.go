@@ -27,11 +27,12 @@ const (
 	Clock      // the time that at_s gives has come
 	NewTerms   // the epoch has opened as the first of an amendment
 	NewGuest   // likewise, and it installs a guest
+	FirstDebt  // a page has become debts
 )
 
 var triggerWords = []string{
 	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half", "late_rival", "load_half", "load_start", "clock",
-	"new_terms", "new_guest",
+	"new_terms", "new_guest", "first_debt",
 }
 
 func (t Trigger) String() string { return triggerWords[t] }

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
@@ -99,21 +100,33 @@ func TestNoFloodStallsARepairOrKeepsOutTheCover(t *testing.T) { // bugs 2214, 24
 	continuous = chain.Continuous.Fill(continuous)
 	continuous.VoteTicks = 0
 	kinds := map[string]chain.Constants{"hourly": hourly(), "bounded": params.ForAnyGuest(hourly(), params.UsualHardware()), "continuous": continuous}
-	for kind, c := range kinds {
-		for name, flood := range floods {
-			for _, rules := range []uint64{chain.ClearingRules, chain.KnownRules} {
-				t.Run(fmt.Sprintf("%s, %s, rules %d", kind, name, rules), func(t *testing.T) {
-					c.Rules = rules
-					repairUnderFlood(t, c.WithVotes(), flood)
-				})
+	tight := continuous // Its window is too short for votes (bug 3380).
+	tight.Rules, tight.AbsenceBudget, tight.RecordEpochs = chain.ProgressRules, tight.Window, 2*tight.RecordEpochs
+	for tight.Validate() != nil {
+		tight.AbsenceBudget--
+	}
+	contracts := []uint32{abi.FirstContract}
+	if needs.Long() {
+		contracts = append(contracts, abi.RefundContract)
+	}
+	for name, flood := range floods {
+		for _, contract := range contracts {
+			for kind, c := range kinds {
+				for _, rules := range []uint64{chain.ClearingRules, chain.KnownRules} {
+					t.Run(fmt.Sprintf("%s, %s, rules %d, contract %d", kind, name, rules, contract), func(t *testing.T) {
+						c.Rules = rules
+						repairUnderFlood(t, c.WithVotes(), contract, flood)
+					})
+				}
 			}
+			t.Run(fmt.Sprintf("tight, %s, contract %d", name, contract), func(t *testing.T) { repairUnderFlood(t, tight, contract, flood) })
 		}
 	}
 }
 
-func repairUnderFlood(t *testing.T, c chain.Constants, flood func(held) chain.Move) {
+func repairUnderFlood(t *testing.T, c chain.Constants, contract uint32, flood func(held) chain.Move) {
 	const lacking = 100_000 // This is more than the flood deposits.
-	f := &flooded{held: newHeldUnder(t, c, guesttest.Minting(), abi.FirstContract), users: pool.New[bool](), flood: flood}
+	f := &flooded{held: newHeldUnder(t, c, guesttest.Minting(), contract), users: pool.New[bool](), flood: flood}
 	f.users.TurnAway(refuseEarlyTopUp)
 	owed := f.Totals().Escrow + lacking
 	f.theft = f.confirmPayout(owed)
@@ -123,7 +136,7 @@ func repairUnderFlood(t *testing.T, c chain.Constants, flood func(held) chain.Mo
 	}
 	f.announce(swap(t), func(t *chain.Terms) {
 		if t.Constants.Rules = chain.KnownRules; !c.Voting() {
-			t.Constants = t.Constants.WithVotes()
+			t.Constants = t.Constants.WithWindowForVotes()
 		}
 	})
 	topUp := chain.Pay{To: chain.Escrow, Amount: lacking}

@@ -8,7 +8,7 @@ import (
 )
 
 // KeepDebts moves the repair of a chain whose escrow is short to the edition that has debts. On an older one, a thief can stall it.
-// A chain whose window is too short for that edition's votes stays as it is, since a repair cannot change the window.
+// A chain with too many seats for that edition's votes stays as it is.
 func (p *Proposal) KeepDebts(ctx context.Context, ledger *client.Client) error {
 	if p.Terms.Constants.Has(chain.Debts) || !p.Terms.Repairs(p.old()) {
 		return nil
@@ -19,7 +19,7 @@ func (p *Proposal) KeepDebts(ctx context.Context, ledger *client.Client) error {
 	}
 	next := p.Terms.Constants
 	next.Rules = chain.KnownRules
-	if next = next.WithVotes(); next.Validate() == nil {
+	if next = next.WithWindowForVotes(); next.Validate() == nil {
 		p.Terms.Constants = next
 	}
 	return nil
