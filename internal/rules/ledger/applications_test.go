@@ -149,11 +149,11 @@ func TestCallsGetABlocksFuelAndStopAtFiveEighthsWhileWithdrawalsGoOn(t *testing.
 	w := newWorld(t, c)
 	app := w.deploy()
 	call := chain.Call{App: app, Allowance: 1 << 20}
-	if first := w.offer(call, 100); first != 16 {
+	if first := w.offer(call, 100); first != 8 {
 		t.Errorf("a block takes %d calls", first)
 	}
 	// No epoch is confirmed, so nothing is recorded.
-	fuel := uint64(16 << 20)
+	fuel := uint64(8 << 20)
 	for range 700 {
 		fuel += w.offer(call, 100) << 20
 		if fuel > c.CarrySteps+(w.Height()-2)*c.BlockFuel {
