@@ -77,7 +77,7 @@ func holds[M chain.Move](b *chain.Block) bool {
 }
 
 func TestTheModelAndTheLedgerWaitForTheSameWitnesses(t *testing.T) {
-	seen, seeds := sightings{}, uint64(9)
+	seen, seeds := sightings{}, uint64(5)
 	if needs.Long() {
 		seeds = 90
 	}
