@@ -15,7 +15,7 @@ import (
 )
 
 func TestACouncilProposesSignsOfflineAnnouncesAndCancels(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
 	term.run(`for k in x y z; do kestrel key new $k.key; done`)
 	term.fail(`kestrel amend propose a.json`, "changes nothing")
 	term.fail(`kestrel amend propose a.json --set move_lifetime=5`, "move_lifetime cannot be amended")

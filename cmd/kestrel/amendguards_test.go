@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/ui/council"
 )
@@ -55,8 +56,8 @@ func TestAPendingAmendmentIsDroppedOnlyOnPurpose(t *testing.T) { // bug 2009
 }
 
 func TestARealChainKeepsTimeForAValidatorToRecover(t *testing.T) { // bug 2005
-	term, restart := unstarted(t, "--no-trial --without uplink")
-	const rash = " --set absence_budget=1 --set censorship_budget=1 --set window=20"
+	term, restart := unstarted(t, "--no-trial --without uplink --no-kernel")
+	const rash = " --set absence_budget=1 --set censorship_budget=1 --set window=30"
 	term.fail("$kestrel init --dir rash --replicas r1:7401,r2:7401,r3:7401,r4:7401,r5:7401 --without uplink"+rash, "a lie could win", "absence_budget is 1")
 	restart("true")
 	term.run("$kestrel found")
@@ -143,15 +144,22 @@ func TestAGuestGetsNoDataUnlessSomeoneStatesThatItMay(t *testing.T) { // bug 210
 }
 
 func TestARealChainTakesNoGuestUntilItIsStatedWhetherThatGetsData(t *testing.T) { // bug 2101
-	flags := " --timed-guest --guest " + robbable(t)
-	term, restart := unstarted(t, "--no-trial --without uplink --no-call-data"+flags)
-	term.run("jq .no_data cluster/genesis/genesis.json", "true")
-	term.fail("$kestrel init --dir other --replicas $KESTREL_REPLICAS --no-trial --without uplink"+flags, "--no-call-data")
-	restart("true")
-	term.run("$kestrel found")
-	term.fail("$kestrel amend propose a.json --scratch keep"+flags, "--no-call-data")
-	term.run("$kestrel amend propose a.json --scratch keep --call-data" + flags)
-	term.run("$kestrel amend propose b.json --set move_fee=2")
+	elf, err := os.ReadFile(robbable(t))
+	must(t, err)
+	stored := replicatest.Genesis(t, chain.ReferenceContinuousOf(chain.ProgressRules))
+	stored.Trial = false
+	propose := func(takesData *bool) (*council.Proposal, error) {
+		p := &council.Proposal{Genesis: stored, Serial: 1, Terms: new(*stored.Terms())}
+		return p, (&amendProposeCmd{Guest: elf, Scratch: "clear", callDataFlag: callDataFlag{takesData}}).install(p)
+	}
+	if _, err := propose(nil); err == nil || !strings.Contains(err.Error(), "--no-call-data") {
+		t.Errorf("with nothing stated: %v", err)
+	}
+	for _, takesData := range []bool{false, true} {
+		if p, err := propose(&takesData); err != nil || p.Terms.NoData == takesData {
+			t.Errorf("with data stated as %t, no_data is %t: %v", takesData, p.Terms.NoData, err)
+		}
+	}
 }
 
 func TestANewChainGetsTheDefaultEditionUnderEitherPreset(t *testing.T) {

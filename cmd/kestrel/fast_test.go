@@ -169,7 +169,7 @@ func TestASelfBoughtOverdraftLeadsWithWhatArrived(t *testing.T) {
 }
 
 func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
 	alice := term.run("kestrel key new alice.key")
 	term.run("kestrel pay " + alice + " 1; kestrel transfer " + alice + " 7 --watchers=")
 	term.run("until kestrel balance "+alice+" | grep -B1 unconfirmed; do sleep 0.1; done", "$0.00, at genesis", "$7.00, unconfirmed")
@@ -183,7 +183,7 @@ func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
 
 // The epoch is long, so nothing is repaid.
 func TestAProviderThatIsWipedAgainAndAgainKeepsItsBook(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
 	n := term.chain.Providers[0]
 	term.chain.Providers[1].Kill()
 	var exposure uint64
@@ -371,7 +371,7 @@ func TestAProviderKeepsUpThoughItsReplicaAnswersSlowly(t *testing.T) {
 }
 
 func TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
 	n := term.chain.Providers[0]
 	term.chain.Providers[1].Kill()
 	term.run("kestrel pay $(kestrel key new alice.key) 1")

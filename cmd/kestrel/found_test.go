@@ -145,7 +145,7 @@ func TestNoChainIsFoundedUnlessThatIsRecorded(t *testing.T) { // bug 2003
 }
 
 func TestARecoveryNeedsTheRecordedState(t *testing.T) { // bug 2175
-	term := startChain(t)
+	term := startHourlyChain(t)
 	term.run(`until (( $(kestrel status --json | jq -r .recorded_epoch) > 0 )); do kestrel deposit 1 --anew; done`)
 	for _, d := range term.chain.Daemons() {
 		d.Kill()
@@ -160,7 +160,7 @@ func TestARecoveryNeedsTheRecordedState(t *testing.T) { // bug 2175
 }
 
 func TestARecoveryNeedsTheBlocksSinceTheRecordedState(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	first := term.chain.Replicas[0]
 	term.run(fmt.Sprintf(`until (( $(kestrel status --json | jq -r .recorded_epoch) > 0 )) && ls %q/archive/snapshot-?; do kestrel deposit 1 --anew; done`, first.Data()))
 	for _, d := range term.chain.Daemons() {

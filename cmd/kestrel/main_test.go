@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -62,6 +61,29 @@ func startChainWith(t *testing.T, change func(*setup.Plan)) *terminal {
 	return startChainOver(t, setup.Layout{}, change)
 }
 
+func startHourlyChain(t *testing.T) *terminal { return startChainWith(t, hourly) }
+
+func startHourlyChainWith(t *testing.T, change func(*setup.Plan)) *terminal {
+	return startChainWith(t, func(p *setup.Plan) {
+		hourly(p)
+		change(p)
+	})
+}
+
+// hourly is for a test that needs an epoch to stay open, to wait out its window, or to be recorded at once.
+func hourly(p *setup.Plan) { p.Constants.CloseBlocks, p.Constants.TraceBits = 0, 16 }
+
+// complete makes a plan the default chain, as far as its test has named no other preset, edition or guest.
+func complete(p *setup.Plan) {
+	if p.Constants.Continuous() {
+		p.Constants = chain.Continuous.Fill(p.Constants)
+	}
+	if p.Guest == nil && p.Constants.Continuous() && p.Constants.Has(chain.Applications) {
+		p.Constants = p.Constants.WithKernel()
+	}
+	p.Guest = guestFlag{p.Guest}.elfFor(p.Constants)
+}
+
 // startChainOver keeps the settings of a layout, and fills in its addresses.
 func startChainOver(t *testing.T, layout setup.Layout, change func(*setup.Plan)) *terminal {
 	needs.RealClock(t)
@@ -74,11 +96,13 @@ func startChainOver(t *testing.T, layout setup.Layout, change func(*setup.Plan))
 	must(t, err)
 
 	c := chain.Reference()
-	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(100*time.Millisecond), 5, 16
+	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(100*time.Millisecond), 5, 22
+	c.Rules, c.CloseBlocks = chain.DefaultRules, 1
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 30, 1, 1, 10
 	dir := t.TempDir()
-	plan := setup.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
+	plan := setup.Plan{Name: t.Name(), Constants: c, Funds: treasury}
 	change(&plan)
+	complete(&plan)
 	layout.Replicas, layout.Peers, layout.SeatPorts, layout.Validators, layout.Watchers = addrs[:3], addrs[3:6], addrs[6:9], addrs[9:10], addrs[10:11]
 	if plan.Capital > 0 {
 		layout.Providers = addrs[11:]

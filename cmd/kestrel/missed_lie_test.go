@@ -26,7 +26,7 @@ import (
 // While a provider and a watcher are down, a lie wins that gives one account another's money, and
 // its state is recorded. They start from that state, and only their checks can find it false (bug 205).
 func TestNodesThatMissedALieNeitherBuyNorAnswerBeforeTheyFindIt(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Capital = capital })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Capital = capital })
 	nodes := []*cluster.Daemon{term.chain.Providers[0], term.chain.Watchers[0]}
 	for _, d := range nodes {
 		term.awaitFile(filepath.Join(d.Data(), "checked-state"))
@@ -120,7 +120,7 @@ func (term *terminal) recordFalsely(g *genesis.Genesis, lie *machine.State) {
 
 // A pipe that nobody writes to stands in for a disk that hangs in reads. The wait for the check must not be endless.
 func TestAWatcherServesThoughItsCheckedStateCannotBeRead(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	watcher := term.chain.Watchers[0]
 	term.awaitFile(filepath.Join(watcher.Data(), "checked-state"))
 	watcher.Kill()
@@ -133,7 +133,7 @@ func TestAWatcherServesThoughItsCheckedStateCannotBeRead(t *testing.T) {
 // A lie wins the first epoch, and the bridge goes on from it for two more. Then a validator and a watcher start on
 // empty disks, and every replica has been restarted, so that all which they need must come from the archives (bug 26).
 func TestNodesWithEmptyDisksFindALieThatWonLongAgo(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	validator, watcher := term.chain.Validators[0], term.chain.Watchers[0]
 	validator.Kill()
 	watcher.Kill()
@@ -172,7 +172,7 @@ func TestNodesWithEmptyDisksFindALieThatWonLongAgo(t *testing.T) {
 }
 
 func TestNodesWithEmptyDisksEndUpTakingNothingOnTrust(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	for epoch := 1; epoch <= 3; epoch++ {
 		term.run("kestrel deposit 1 --anew --watchers=")
 		term.awaitRecord(epoch)

@@ -25,7 +25,10 @@ func (term *terminal) exits(code int, script string, want ...string) {
 }
 
 // withLongEpochs leaves every verdict to the watchers.
-func withLongEpochs(p *setup.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 }
+func withLongEpochs(p *setup.Plan) {
+	hourly(p)
+	p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22
+}
 
 // deafWatcher is a watcher that is cut off from the ledger, and has no verdicts.
 type deafWatcher struct {

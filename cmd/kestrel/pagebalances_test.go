@@ -24,7 +24,7 @@ func (b browser) loseAnswers(method string) {
 const lacksWarnings = `document.querySelector('#anyway').hidden`
 
 func TestTheWalletCountsAMoveOnceThoughItsAnswerIsLost(t *testing.T) { // bug 3030
-	term, b := openWallet(t)
+	term, b := openHourlyWallet(t)
 	shop := term.newAccount("shop")
 	b.loadTreasury(term)
 	b.loseAnswers("Submit")
@@ -92,7 +92,7 @@ func TestTheWalletWarnsOfAnEqualPaymentAfterAReload(t *testing.T) { // bug 3033
 }
 
 func TestTheWalletPaysForANewAccountOnce(t *testing.T) { // bug 3034
-	term, b := openWallet(t)
+	term, b := openHourlyWallet(t)
 	nobody := term.run("kestrel key new nobody.key")
 	b.loadTreasury(term)
 	b.cutOff("Submit")

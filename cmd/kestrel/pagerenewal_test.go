@@ -35,7 +35,7 @@ func TestTheWalletOrdersAWithdrawalAgainThatExpiredBehindAnother(t *testing.T) {
 }
 
 func TestTheWalletPricesAnAccountAgainThatARestoreHasLost(t *testing.T) { // bug 2233
-	term, b := openWallet(t)
+	term, b := openHourlyWallet(t)
 	restore := term.backUp()
 	shop := term.newAccount("shop")
 	b.loadTreasury(term)

@@ -17,7 +17,7 @@ import (
 func TestReceiptsAreCheckedWithNoNetwork(t *testing.T) {
 	needs.Program(t, "curl")
 	needs.Program(t, "jq")
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
 	shop, pay := term.shop()
 	status, err := term.ledger().Status(term.ctx)
 	must(t, err)

@@ -33,7 +33,7 @@ func startFaulty(t *testing.T, contract uint32) faultyChain {
 }
 
 func startWithGuest(t *testing.T, elf []byte) faultyChain {
-	term := startChainWith(t, func(p *setup.Plan) { p.Guest = elf })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Guest = elf })
 	term.run("kestrel pay $(kestrel key new user.key) 1000")
 	c := faultyChain{terminal: term, ledger: term.ledger(), watcher: client.DialWatcher(term.chain.Watchers[0].API), treasury: term.secret(setup.TreasuryKey), user: term.secret("user.key")}
 	t.Cleanup(c.watcher.Close)

@@ -91,7 +91,7 @@ func TestAFeeFromKestrelIsCountedOnce(t *testing.T) { // bug 1121
 }
 
 func TestAChainWithTheOldRulesRefusesAsItDid(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.Rules = 0 })
 	term.fail("kestrel withdraw 1 --to $(kestrel key new ann.key)", "unknown_account")
 	term.fail("kestrel deposit 1 --tag 7", "not_enabled")
 	term.fail("kestrel call 7", "not_enabled")
@@ -121,7 +121,7 @@ func TestTheWalletPageSendsATag(t *testing.T) {
 
 func TestTheWalletPageOpensAnAccountByATransferOrAWithdrawal(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, withNewRules)
+	term := startHourlyChainWith(t, withNewRules)
 	b := openBrowser(term, program)
 	b.visit(term.chain.Watchers[0].URL() + "/wallet")
 	b.loadTreasury(term)

@@ -102,7 +102,7 @@ func TestEveryoneIsToldOfALieThatWon(t *testing.T) {
 // Until a lie has won there is no alarm, and its one claim looks like any other to the ledger.
 func TestNothingIsCalledCalmWhileALieIsAhead(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, func(p *setup.Plan) {
+	term := startHourlyChainWith(t, func(p *setup.Plan) {
 		p.Others, p.Constants.Window = attack.Plan{Seed: 1, Dishonest: 1}.Accounts(p.Constants), 3000
 	})
 	term.chain.Validators[0].Kill()
@@ -135,7 +135,7 @@ func TestTheWalletHoldsBackAStoredDepositDuringAnAlarm(t *testing.T) {
 
 // Bug 604, and the overdraft and the second withdrawal of bug 606.
 func TestNobodyIsPromisedATimeWhilePayoutsAreDelayed(t *testing.T) {
-	term, b := openWallet(t)
+	term, b := openHourlyWallet(t)
 	b.loadTreasury(term)
 	b.see("at the latest", "This chain is a trial")
 	term.run("kestrel status", "Promise", "this chain is a trial")
@@ -163,7 +163,7 @@ func TestNobodyIsPromisedATimeWhilePayoutsAreDelayed(t *testing.T) {
 // Bug 606.
 func TestAWithdrawalThatWasShownAsFreeIsNotCharged(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, func(p *setup.Plan) {
+	term := startHourlyChainWith(t, func(p *setup.Plan) {
 		p.Constants.EpochBlocks, p.Constants.TraceBits, p.Constants.MoveLifetime = 1800, 24, 3000
 	})
 	b := openBrowser(term, program)
@@ -185,7 +185,7 @@ func TestAWithdrawalThatWasShownAsFreeIsNotCharged(t *testing.T) {
 // Another machine takes the free withdrawal while the page's is on its way to the ledger.
 func TestAWithdrawalThatWasSignedAsFreeIsNotCharged(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, func(p *setup.Plan) {
+	term := startHourlyChainWith(t, func(p *setup.Plan) {
 		p.Constants.EpochBlocks, p.Constants.TraceBits, p.Constants.MoveLifetime = 1800, 24, 3000
 	})
 	b := openBrowser(term, program)

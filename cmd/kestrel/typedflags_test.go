@@ -87,7 +87,7 @@ func TestHelpIsACommand(t *testing.T) { // bug 614
 }
 
 func TestNoEmptyOrOddArgumentIsReadAsSomethingElse(t *testing.T) { // bug 2039
-	term := startChainWith(t, withNewRules)
+	term := startHourlyChainWith(t, withNewRules)
 	shop, pay := term.shop()
 	id := anID.FindString(term.run(pay))
 	term.run("kestrel receipt " + id + " --out paid.json")

@@ -91,7 +91,7 @@ func TestTheWalletDepositsUnderACustomGuestOnlyWhileAWatcherVouches(t *testing.T
 func startRejecting25(t *testing.T) (faultyChain, *cluster.Daemon) {
 	const accept = "status = move(&balances[m->from], &gone, m->amount)"
 	elf := guesttest.FaultyWith(t, abi.RefundContract, accept, "status = m->amount == 2500 ? INVALID : move(&balances[m->from], &gone, m->amount)")
-	term := startChainWith(t, func(p *setup.Plan) { p.Guest, p.Capital = elf, capital })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Guest, p.Capital = elf, capital })
 	term.awaitBook(term.chain.Providers[0], "bought", (*api.BookResponse).GetBuying)
 	return faultyChain{terminal: term, ledger: term.ledger(), treasury: term.secret(setup.TreasuryKey)}, term.chain.Providers[0]
 }

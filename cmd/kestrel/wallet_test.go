@@ -13,7 +13,7 @@ import (
 )
 
 func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	alice := term.run("kestrel key new alice.key")
 	term.run("kestrel key show alice.key --json", alice)
 	term.fail("kestrel key new alice.key", "exists")
@@ -38,7 +38,7 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 }
 
 func TestAPageIsPaidByHand(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
 	term.run("kestrel bond 2>&1", "Saved", "kestrel playing-key")
 	term.run("kestrel balance --json", `"stake":10000000`)
 	term.run(`kestrel unbond; while kestrel balance --json | grep unbonding >/dev/null; do sleep 0.1; done`)
@@ -72,7 +72,7 @@ func TestTheAPIsExamples(t *testing.T) {
 		script, want = script+example[1], want+example[2]
 	}
 	// The window is that of the page. One example looks at the game, and would wait for ever if it were over.
-	got := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.Window = capital, 100 }).run(script)
+	got := startHourlyChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.Window = capital, 100 }).run(script)
 	numbers := regexp.MustCompile(`\d[\d.]*`)
 	if script == "" || numbers.ReplaceAllString(got, "0") != numbers.ReplaceAllString(strings.TrimSpace(want), "0") {
 		t.Fatalf("the examples print\n%s\nbut the page says\n%s", got, want)

@@ -26,7 +26,7 @@ const recordRequests = `(window.sent = [], window.fetch = (real => (url, init) =
 // TestTheWalletInABrowser takes a new user from no key to money that has left
 // Kestrel in both ways, on a chain whose name is markup.
 func TestTheWalletInABrowser(t *testing.T) {
-	term, b := openWallet(t)
+	term, b := openHourlyWallet(t)
 	b.see("Make a new key")
 	b.shoot("welcome")
 	b.holds(recordRequests)
@@ -246,15 +246,20 @@ func (b browser) depositHeldUp(dollars, meanwhile string) {
 }
 
 // openWallet makes orders outlast the test. So one that the page sends again can always be paid, however slow the browser is.
-func openWallet(t *testing.T) (*terminal, browser) { return openWalletWhereMovesLast(t, 3000) }
+func openWallet(t *testing.T) (*terminal, browser) {
+	return openWalletWith(t, func(c *chain.Constants) { c.MoveLifetime = 3000 })
+}
+
+// On an hourly chain a move stays unconfirmed for long enough to be seen so.
+func openHourlyWallet(t *testing.T) (*terminal, browser) { return openWalletWhereMovesLast(t, 3000) }
 
 func openWalletWhereMovesLast(t *testing.T, blocks uint64) (*terminal, browser) {
-	return openWalletWith(t, func(c *chain.Constants) { c.MoveLifetime = blocks })
+	return openWalletWith(t, func(c *chain.Constants) { c.CloseBlocks, c.MoveLifetime = 0, blocks })
 }
 
 // openWalletWithTags is openWallet on a chain where moves have tags, and any of them may open an account.
 func openWalletWithTags(t *testing.T) (*terminal, browser) {
-	return openWalletWith(t, func(c *chain.Constants) { c.MoveLifetime, c.Rules = 3000, 1 })
+	return openWalletWith(t, func(c *chain.Constants) { c.CloseBlocks, c.MoveLifetime = 0, 3000 })
 }
 
 func openWalletWith(t *testing.T, change func(*chain.Constants)) (*terminal, browser) {

@@ -21,7 +21,7 @@ import (
 )
 
 func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	watcher := term.chain.Watchers[0]
 	overdraft := func() string {
 		return anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --anew --watchers="))
@@ -59,7 +59,7 @@ func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
 
 // No file of verdicts can be made, and the watcher is killed with those of two epochs in its memory. It then misses a third (bug 186).
 func TestAWatcherWorksOutAgainTheVerdictsThatItLostOrMissed(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	watcher := term.chain.Watchers[0]
 	term.awaitFile(filepath.Join(watcher.Data(), "checked-state"))
 	obstacle := filepath.Join(watcher.Data(), "verdicts")
@@ -90,7 +90,7 @@ func (term *terminal) awaitVerdict(id string, want ...string) {
 
 // A validator that was away needs them to check the recorded state (bug 26).
 func TestReplicasServeTheRecordedEpochsMessagesThoughTheNextHasClosed(t *testing.T) {
-	term := startChain(t)
+	term := startHourlyChain(t)
 	term.run("kestrel deposit 1 --watchers=")
 	term.awaitRecord(1)
 	term.chain.Validators[0].Kill()
