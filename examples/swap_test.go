@@ -2,9 +2,9 @@ package examples_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	_ "embed"
 	"encoding/binary"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"

@@ -71,7 +71,9 @@ func withBeacons(v Verdict, beacons []reading) Verdict {
 func (p *Prober) rehearsed(beacons []reading) []reading {
 	for i, address := range p.Beacons {
 		host, _, _ := net.SplitHostPort(address) // CheckBeacons has seen it.
-		beacons[i].near = beacons[i].near && !(p.WithoutUplink && client.IsLoopback(host))
+		if p.WithoutUplink && client.IsLoopback(host) {
+			beacons[i].near = false
+		}
 	}
 	return beacons
 }
