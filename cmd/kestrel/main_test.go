@@ -73,6 +73,9 @@ func startHourlyChainWith(t *testing.T, change func(*setup.Plan)) *terminal {
 // hourly is for a test that needs an epoch to stay open, to wait out its window, or to be recorded at once.
 func hourly(p *setup.Plan) { p.Constants.CloseBlocks, p.Constants.TraceBits = 0, 16 }
 
+// firstEdition is the hourly chain that the first release founded.
+func firstEdition(c *chain.Constants) { c.CloseBlocks, c.TraceBits, c.Rules = 0, 16, 0 }
+
 // complete makes a plan the default chain, as far as its test has named no other preset, edition or guest.
 func complete(p *setup.Plan) {
 	if p.Constants.Continuous() {

@@ -170,7 +170,10 @@ func TestTheWalletNamesTheWholePriceOfAPlaceInCrowdedBlocks(t *testing.T) {
 }
 
 func TestTheWalletPaysNoFeeThatRoseAfterItWasShown(t *testing.T) { // bug 2011
-	term, b := openWalletWith(t, func(c *chain.Constants) { c.CloseBlocks, c.MoveLifetime, c.UnbondBlocks = 0, 3000, 10 })
+	term, b := openWalletWith(t, func(c *chain.Constants) {
+		firstEdition(c)
+		c.MoveLifetime, c.UnbondBlocks = 3000, 10
+	})
 	shop := term.newAccount("shop")
 	b.loadTreasury(term)
 	b.cutOff("Submit")

@@ -32,8 +32,13 @@ func startFaulty(t *testing.T, contract uint32) faultyChain {
 	return startWithGuest(t, guesttest.Faulty(t, contract))
 }
 
-func startWithGuest(t *testing.T, elf []byte) faultyChain {
-	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Guest = elf })
+func startWithGuest(t *testing.T, elf []byte, changes ...func(*chain.Constants)) faultyChain {
+	term := startHourlyChainWith(t, func(p *setup.Plan) {
+		p.Guest = elf
+		for _, change := range changes {
+			change(&p.Constants)
+		}
+	})
 	term.run("kestrel pay $(kestrel key new user.key) 1000")
 	c := faultyChain{terminal: term, ledger: term.ledger(), watcher: client.DialWatcher(term.chain.Watchers[0].API), treasury: term.secret(setup.TreasuryKey), user: term.secret("user.key")}
 	t.Cleanup(c.watcher.Close)
@@ -276,7 +281,7 @@ func TestARestartedWatcherTakesNoVerdictFromAStoppedGuestsState(t *testing.T) {
 
 // Such a chain has no top-up, so only a deposit ends its shortfall, and the shortfall is an alarm (bug 764).
 func TestAForcedDepositCoversTheShortfallOfAGuestWithNoRefunds(t *testing.T) {
-	c := startFaulty(t, abi.FirstContract)
+	c := startWithGuest(t, guesttest.Faulty(t, abi.FirstContract), firstEdition)
 	status, err := c.ledger.Status(c.ctx)
 	must(t, err)
 	c.send(c.user, guesttest.Mint.Call(status.Escrow+40_00, 0))

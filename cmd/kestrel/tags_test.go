@@ -91,7 +91,7 @@ func TestAFeeFromKestrelIsCountedOnce(t *testing.T) { // bug 1121
 }
 
 func TestAChainWithTheOldRulesRefusesAsItDid(t *testing.T) {
-	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.Rules = 0 })
+	term := startChainWith(t, func(p *setup.Plan) { firstEdition(&p.Constants) })
 	term.fail("kestrel withdraw 1 --to $(kestrel key new ann.key)", "unknown_account")
 	term.fail("kestrel deposit 1 --tag 7", "not_enabled")
 	term.fail("kestrel call 7", "not_enabled")
