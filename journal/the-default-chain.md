@@ -16,7 +16,30 @@ A rule that ignored slow seats would pass any test of speed. So `broken-seats` h
 | `outvote` | 209, of budgets of 210 | 91 | 199 seats voted for a theft, and it failed. The longest wait was 541 blocks. |
 | `outvote-control` | 304 | 0 | The theft was settled 300 ticks after its epoch's close, with no claim, and the checker said so. |
 
-Each ran once, with 3 million accounts and the built-in guest, on three cores that they shared.
+Each ran once, with 3 million accounts and the built-in guest, on three cores that they shared, and before a seat that gave no vote through a dispute was emptied.
+
+`broken-seats` ran once with the kernel, on three cores that compilers and other drills also used, and **missed two of its seven limits.** [The results](../docs/results.md#the-default-chain) have its figures.
+The broken seats cost one window, and the honest seat never lost a token. But seats that were 10 s slow held each epoch for 7 blocks, where 6 were expected, and at 1,000 a second the p99 was 10.8 s.
+Other programs had kept the leader from a core for 164 s. So those parts were played again on eight quiet cores, and met the same limits:
+
+    preset = "continuous"
+    seed = 65
+    accounts = 100_000
+    seats = [{count=184}, {count=5,does="late",lag_s=10,at_s=20,for_s=50}, {count=5,leave_s=90}, {count=5,join_s=95}]
+    fault = [{at_s=145,who="leader",action="kill",for_s=10}]
+    load = {zipf=1.1, phase=[{for_s=110,per_s=12,steps_per_s=1_100_000}, {for_s=50,per_s=1000}, {for_s=10,per_s=12}]}
+    expect.wait = [{from_s=20,until_s=82,max_s=26.5}, {from_s=86,until_s=138,p99_s=4.5}, {from_s=138,max_s=12.5}]
+
+That run had no seat that was broken for good, so it does not show that the lack of cores was the only cause.
+
+| other scenario on the default chain | outcome |
+|---|---|
+| `ambush-small`, `amend`, `applications`, `demo-continuous`, `smoke-continuous`, `outvote-small` | Each passed by ticks. The first four needed a longer window. |
+| `bisection-continuous` | Every promise held, but the wipe came with 2 moves due, and its first floor asked for 16. On a continuous chain that trigger fires only once the dispute has passed its peak. The floor is now 1. |
+| `ports-continuous` | It passed on eight quiet cores. On three that four drills shared, a third of the blocks were ticks, and it missed the deadline in seconds. So only the long check plays it. |
+| `stuffing-continuous` | Every promise held against 3,184 lies, and no lie gained a tick. It missed its limit on the time to be saved. |
+| `crash-continuous` | The validator was killed with 500 lies under way, and had refuted all of them 9 s after its restart. The run was stopped before the window ended. |
+| `flood-continuous` | Not played. |
 
 ### What the drills lacked
 
@@ -56,6 +79,9 @@ A trial's `init` and `devnet` fall back in the same order, and say so. A chain f
 ## What the switch showed
 
 - **The advised disk was too small.** With votes a replica needs 4,453 GB that its archive can use. The runbook's 4500 fired `DiskTooSmall` on a disk with ext4's defaults, so it now says 5000.
+- **The tests of the commands had never met a continuous chain.** Of about 340, 285 passed on the default chain as they were. Most others wait for an epoch to be recorded at once, or to stay open, and now name the hourly preset.
+  Most tests of the wallet page that need an hourly chain are still on editions 0 and 1. Some failed on edition 5 while the machine was overloaded, and that was not traced.
+- **A test of the ledger never ended.** It raised a constant until the constants were valid, which on edition 5 they never became.
 - **A longer window needed three more flags.** A stored chain may need one before it can vote. `amend propose` now raises the constants that must grow with it.
 
 ## Rehearsing with beacons
