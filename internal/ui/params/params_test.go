@@ -3,6 +3,8 @@ package params
 import (
 	"errors"
 	"math"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -85,6 +87,23 @@ func TestTheReferenceBond(t *testing.T) {
 	got := [...]float64{math.Round(p.BondForCost), math.Round(p.BondForDelay), p.BondForGamble, p.Bond}
 	if want := [...]float64{1, 216, 100_000, 100_000}; got != want {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestThePrintedPartsOfTheWorstDelayAddUp(t *testing.T) {
+	p, err := Derive(chain.ReferenceContinuous(), assumed, reference)
+	var text strings.Builder
+	if err := errors.Join(err, p.Explain(&text)); err != nil {
+		t.Fatal(err)
+	}
+	parts, sum := regexp.MustCompile(`worst_delay +\d+(.*)`).FindStringSubmatch(text.String())[1], uint64(0)
+	for word := range strings.FieldsSeq(parts) {
+		if n, err := strconv.ParseUint(word, 10, 64); err == nil {
+			sum += n
+		}
+	}
+	if sum != p.WorstDelay {
+		t.Errorf("%q adds up to %d, and not to %d", parts, sum, p.WorstDelay)
 	}
 }
 
