@@ -66,8 +66,8 @@ var replicaParts = strings.Fields(`
 	backup attest query forecast references replaced
 	supply heads uplink seatport hearing links echo
 	datadir keydir directory storedguest
-	barrier lineage applied archive partstore rates
-	consensus peerport`)
+	solvency barrier lineage applied archive partstore rates
+	consensus clock peerport`)
 
 func TestEachPartOfAReplicaIsBuiltOnlyFromThoseAfterIt(t *testing.T) {
 	rank := func(name string) int {
