@@ -30,7 +30,7 @@ Other programs had kept the leader from a core for 164 s. So those parts were pl
     load = {zipf=1.1, phase=[{for_s=110,per_s=12,steps_per_s=1_100_000}, {for_s=50,per_s=1000}, {for_s=10,per_s=12}]}
     expect.wait = [{from_s=20,until_s=82,max_s=26.5}, {from_s=86,until_s=138,p99_s=4.5}, {from_s=138,max_s=12.5}]
 
-That run had no seat that was broken for good, so it does not show that the lack of cores was the only cause.
+That run had no seat that was broken for good, and blaming the cores for both misses was a wrong guess. The seventh block is [bug 3340](bugs/bug-3340-wrong-ends-refill-a-bucket.md), a fault in the rules. For the peak, the lack of cores remains the likely cause.
 
 | other scenario on the default chain | outcome |
 |---|---|

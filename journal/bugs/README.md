@@ -711,4 +711,5 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [2893](bug-2893-a-restart-refills-the-ration.md): restarting every replica refills the ration.
 - [2825](bug-2825-an-old-client-cannot-read-a-refusal.md): an old client cannot read a new refusal.
 - [3260](bug-3260-a-new-line-could-not-follow-an-old-call.md): a new connection could not follow an old call, so a round could count without the seat.
+- [3340](bug-3340-wrong-ends-refill-a-bucket.md): votes for wrong ends refill an empty bucket.
 - [3360](bug-3360-a-refused-vote-kept-out-the-true-one.md): a vote that the ledger refused kept out the seat's true one, so an honest seat could be outvoted.
