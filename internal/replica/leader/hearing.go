@@ -56,7 +56,7 @@ func (l *Leader) Run(ctx context.Context) error {
 			l.settle(d, lane)
 		})
 		err := l.commitBlock(ctx, now, func(d *ledger.Draft) {
-			l.begin(d, lane, heard, now)
+			l.begin(d, lane, heard)
 			refused = l.place(d, lane)
 		})
 		if err != nil {

@@ -21,7 +21,7 @@ func (l *Leader) sinceLastBlock() (outage, newEra bool) {
 
 // begin adds a block's first entries, which say whether blocks may have been lost.
 // Operators need not say that they have put old disks back, so it tells of every outage of a majority.
-func (l *Leader) begin(d *ledger.Draft, lane hearing.Lane, heard witnessing.Heard, now time.Time) {
+func (l *Leader) begin(d *ledger.Draft, lane hearing.Lane, heard witnessing.Heard) {
 	rules := l.Applied.Ledger
 	outage, newEra := l.sinceLastBlock()
 	if !rules.Constants().Witnessed() {
@@ -29,7 +29,8 @@ func (l *Leader) begin(d *ledger.Draft, lane hearing.Lane, heard witnessing.Hear
 		return
 	}
 	// Images that include memory pass no gate. With witnesses it costs only a block to ask whether a long gap has lost any.
-	gap := now.Sub(time.UnixMilli(rules.Head().Time)).Abs()
+	// It goes by the blocks' own times, since those need not be this machine's.
+	gap := time.UnixMilli(d.Time()).Sub(time.UnixMilli(rules.Head().Time)).Abs()
 	late := rules.WitnessStage().Rank() > 0 && gap > l.BlockTime+lineage.LeastOutage
 	plan := heard.Plan(rules, outage || late, lane.Restored || newEra)
 	if l.callRoll(d, lane, plan.Restored); plan.Entry == nil {

@@ -37,6 +37,9 @@ func (l *Ledger) Draft(timeMillis int64) *Draft {
 	return d
 }
 
+// Time is the block's, in Unix milliseconds.
+func (d *Draft) Time() int64 { return d.time }
+
 // Room is how many more moves the block can hold.
 func (d *Draft) Room() int { return int(d.l.constants.BlockMoves - d.used.moves) }
 
