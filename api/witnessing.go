@@ -15,7 +15,7 @@ func (w *Witnessing) Describe(height uint64) string {
 	case w.Witnessed == 0:
 		clauses = append(clauses, "no block is known to be witnessed")
 	default:
-		clauses = append(clauses, fmt.Sprintf("block %d of %d is witnessed", w.Witnessed, height))
+		clauses = append(clauses, fmt.Sprintf("block %d of %d is witnessed, under list %d", w.Witnessed, height, w.List))
 	}
 	if w.GetChanging() {
 		clauses = append(clauses, fmt.Sprintf("list %d is replacing the one before", w.List))

@@ -200,6 +200,16 @@ groups:
             Have each seat's owner check its seat and its playing key now, and repeat any change that is gone.
             docs/runbook/witnesses.md has the rest.
 
+      - alert: OutageUnvouched
+        expr: min(kestrel_ledger_wait_ticks) > 0 and max(kestrel_ledger_wait_firm) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No witnesses have vouched for the ledger since an outage, so it may have lost blocks. It settles nothing for a window.
+          description: >-
+            Start the witnesses. If any replica's disk may be old, have each seat's owner check its seat and its playing key
+            before the window ends. docs/runbook/witnesses.md has the rest.
+
       - alert: BlocksUnwitnessed
         expr: min(kestrel_ledger_unwitnessed_blocks) > 30
         for: 1m

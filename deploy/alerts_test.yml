@@ -458,3 +458,17 @@ tests:
           - {labels: '{alertname="BlocksUnwitnessed"}', value: 1}
           - {labels: '{alertname="WitnessAstray"}', value: 1}
           - {labels: '{alertname="LedgerRestored"}', value: 1}
+
+  # Old images may lack the list of witnesses, so that nobody shows a conflict. The seats' owners must hear of that wait too.
+  - interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_wait_ticks{instance="a"}', values: 0 300 0 0 300-30x9}
+      - {series: 'kestrel_ledger_wait_firm{instance="a"}', values: 0x13}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="OutageUnvouched"}', value: 1}

@@ -90,6 +90,7 @@ func (c *witnessesNameCmd) Run(ctx context.Context) error {
 		fmt.Printf("List %d is signed. Copy %s into every replica's directory of credentials. They read it without a restart.\n", list.Serial, file)
 		for _, m := range list.Witnesses {
 			if slices.Contains(list.Previous, m) {
+				fmt.Printf("%s keeps its key.\n", m.Name)
 				continue
 			}
 			if !exists(filepath.Join(c.Dir, m.Name)) {
@@ -100,7 +101,8 @@ func (c *witnessesNameCmd) Run(ctx context.Context) error {
 			fmt.Print(startingWitness(c.Dir, m))
 		}
 		for _, m := range list.Members()[len(list.Witnesses):] {
-			fmt.Printf("Keep %s running until kestrel status shows list %d alone. Then stop it, and delete its directory for good.\n", m.Name, list.Serial)
+			fmt.Printf("Keep %s running until kestrel status says \"under list %d\", and no longer \"replacing\". Then stop it, and delete its directory for good.\n",
+				m.Name, list.Serial)
 		}
 		fmt.Println(setup.WitnessWarning)
 		return nil
@@ -112,8 +114,11 @@ func (c *witnessesNameCmd) list(i setup.Issuer, now *api.Witnessing) (witness.Li
 	newest, err := newestList(i, now)
 	same := slices.EqualFunc(newest.Witnesses, c.Addresses, func(m witness.Member, address string) bool { return m.Address == address })
 	switch {
-	case err != nil || same:
+	case err != nil:
 		return newest, err
+	case same:
+		fmt.Printf("List %d has these addresses already, so no key is replaced. To replace a witness's key, give it another port.\n", newest.Serial)
+		return newest, nil
 	case newest.Serial > now.List || now.Changing:
 		return newest, fmt.Errorf("nothing was signed, since list %d must come into force first. kestrel status shows what that waits for, "+
 			"and a wrong address can be edited in each replica's %s", newest.Serial, witness.ListFile)
@@ -149,10 +154,15 @@ func (c *witnessesReissueCmd) Run(ctx context.Context) error {
 		if err = i.WriteWitness(c.Dir, m); err == nil && c.Reseed {
 			err = i.Reseed(c.Dir, m, list)
 		}
-		if err == nil {
-			fmt.Printf("%sIts old directory must never run again.\n", startingWitness(c.Dir, m))
+		if err != nil {
+			return err
 		}
-		return err
+		fmt.Printf("%sIts old directory must never run again.\n", startingWitness(c.Dir, m))
+		if c.Reseed {
+			fmt.Printf("The seed is in %s. If the witness keeps its data elsewhere, as it does under systemd, move it there before you start it.\n",
+				filepath.Join(m.Name, setup.DataDir))
+		}
+		return nil
 	})
 }
 

@@ -63,8 +63,8 @@ func TestTheAuthorityEndsAWaitAndMendsAndChangesTheWitnesses(t *testing.T) {
 
 	stay := term.chain.Witnesses[1].API + "," + term.chain.Witnesses[2].API
 	term.fail("$kestrel witnesses name "+stay+",nowhere", "write host:port")
-	term.run("$kestrel witnesses name "+stay+","+spare, "List 2 is signed", "witnesses/witness4", "Keep witness1 running", "Never image")
-	term.run("$kestrel witnesses name "+stay+","+spare, "List 2 is signed")
+	term.run("$kestrel witnesses name "+stay+","+spare, "List 2 is signed", "witnesses/witness4", "Keep witness1 running", "Never image", "witness2 keeps its key")
+	term.run("$kestrel witnesses name "+stay+","+spare, "List 2 is signed", "no key is replaced")
 	term.fail("$kestrel witnesses name "+stay, "list 2 must come into force first")
 	argv := []string{term.chain.Replicas[0].Program, "witness", "--config", term.dir + "/witnesses/witness4/config.toml"}
 	fourth, err := process.Start(process.Options{Argv: argv, Env: cluster.Environment(), Log: term.dir + "/witness4.log"})
@@ -72,4 +72,5 @@ func TestTheAuthorityEndsAWaitAndMendsAndChangesTheWitnesses(t *testing.T) {
 	t.Cleanup(fourth.Kill)
 	term.run("for n in 1 2 3; do cp witnesses/witnesses.json cluster/replica$n/credentials; done")
 	term.run(awaitWitnessing(`.list == "2" and (.changing | not) and .witnessed != "0" and .witnesses[2].name == "witness4" and .witnesses[2].why == ""`))
+	term.run("until $kestrel status | grep -q 'under list 2'; do sleep 0.1; done")
 }
