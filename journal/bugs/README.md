@@ -713,3 +713,4 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3260](bug-3260-a-new-line-could-not-follow-an-old-call.md): a new connection could not follow an old call, so a round could count without the seat.
 - [3340](bug-3340-wrong-ends-refill-a-bucket.md): votes for wrong ends refill an empty bucket.
 - [3360](bug-3360-a-refused-vote-kept-out-the-true-one.md): a vote that the ledger refused kept out the seat's true one, so an honest seat could be outvoted.
+- [3420](bug-3420-a-fast-clock-was-an-outage.md): a leader with a fast clock called every block an outage, so nothing was settled.
