@@ -34,14 +34,27 @@ type pendingEpoch struct {
 	winner   string        // Only the recorded epoch has this address, since the attacker knows none of its games.
 
 	afterLastClaim uint64 // the id of the game that builds on the last claim in its true game
+	settledOnClaim bool   // It is the recorded epoch, and votes settled it on the end of a lone claim.
+}
+
+// startingFrom describes the recorded epoch. If votes settled it, the ledger names no span and no claimant, only its end.
+func startingFrom(recorded *api.Epoch) (*pendingEpoch, error) {
+	p := &pendingEpoch{Pending: Pending{Epoch: recorded.Number}, winner: recorded.Claimant}
+	switch {
+	case recorded.Number == 0:
+		p.next = 1
+		return p, nil
+	case recorded.Span == "":
+		p.settledOnClaim = recorded.Claims > 0
+		return p, p.End.UnmarshalText([]byte(recorded.End))
+	}
+	return p, p.Truth.UnmarshalText([]byte(recorded.Span))
 }
 
 // followContinuous executes and takes each block after the close of the recorded epoch.
 func (a *Attacker) followContinuous(ctx context.Context, c *client.Client, recorded *api.Epoch, dispatch func([]order)) error {
-	first := &pendingEpoch{Pending: Pending{Epoch: recorded.Number}, winner: recorded.Claimant}
-	if recorded.Number == 0 {
-		first.next = 1
-	} else if err := first.Truth.UnmarshalText([]byte(recorded.GetSpan())); err != nil {
+	first, err := startingFrom(recorded)
+	if err != nil {
 		return err
 	}
 	a.update(func() { a.line, a.decided = []*pendingEpoch{first}, recorded.Number })
@@ -181,7 +194,7 @@ func (a *Attacker) countClaim(sender chain.Key, claim chain.Claim) {
 		p.claims++
 	}
 	inTrueGame := p.Game != nil && p.Game.Epoch() == claim.Epoch
-	if inTrueGame {
+	if inTrueGame || p.settledOnClaim && claim.End == p.End {
 		p.afterLastClaim = next
 	}
 	member, ours := a.ours[sender]

@@ -3,6 +3,7 @@ package attack
 import (
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
@@ -15,5 +16,24 @@ func TestLiarsWhoJoinBuildOnTheClaimThatWonTheRecordedEpoch(t *testing.T) {
 	a.countClaim(honest, chain.Claim{Epoch: chain.GameID(23, 4), Span: truth})
 	if want := chain.GameID(24, 1); recorded.next != want {
 		t.Errorf("they wait for game %d, and the true one is %d", recorded.next, want)
+	}
+}
+
+// Bug 3440. An epoch that votes have settled has no span, with or without a claim.
+func TestLiarsJoinAfterARecordedEpochThatVotesSettled(t *testing.T) {
+	end := chain.StateRoot{3}
+	for claims, want := range map[uint32]uint64{0: chain.GameID(24, 1), 1: chain.GameID(24, 0)} {
+		recorded, err := startingFrom(&api.Epoch{Number: 23, End: end.String(), Claims: claims})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := &Attacker{constants: chain.ReferenceContinuous(), line: []*pendingEpoch{recorded}, decided: 23}
+		for range claims {
+			a.countClaim(chain.Key{2}, chain.Claim{Epoch: chain.GameID(23, 4), Span: chain.Span{5}, End: end})
+		}
+		a.countClaim(chain.Key{1}, chain.Claim{Epoch: chain.GameID(23, 1), Span: chain.Span{6}, End: chain.StateRoot{7}}) // on a false parent
+		if a.countSettlement(chain.Settlement{Epoch: 23, End: end}); recorded.next != want {
+			t.Errorf("after %d claims they wait for game %d, and the true one is %d", claims, recorded.next, want)
+		}
 	}
 }
