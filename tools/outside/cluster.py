@@ -8,6 +8,9 @@ CONSTANTS = dict(block_time='400ms', epoch_blocks=120, trace_bits=24, block_step
 # SET is empty by default, so that every run has the constants above. Set it to try others, such as block_time=2s. No gain was
 # measured, and no journal entry covers it.
 CONSTANTS |= {k: int(v) if v.isdigit() else v for k, v in (s.split('=') for s in os.environ.get('SET', '').split())}
+# What `kestrel init` is told for each kind of chain. An hourly one gets the newest edition. The judge of a continuous one knows only agreements.
+FOUNDINGS = dict(hourly='--preset hourly --trial', amended='--preset hourly --trial --set rules=0', upgraded='--unsafe-timing',
+                 continuous='--preset continuous --trial --set rules=4', default='--trial')
 PATH_MOVES = 5  # of the honest side, for these constants: see kestrel params
 RETENTION_S = 60
 LIARS, ACCOUNTS = 12, 2000
@@ -176,7 +179,6 @@ class Cluster:
         sh('nft add table ip cuts')
         self.seed, self.guest, self.picky, self.serial, self.record = seed, guest, guest == 'picky', itertools.count(100), None
         self.program = 'bin/old/kestrel' if chain == 'upgraded' else 'bin/kestrel'
-        preset = dict(continuous='--preset continuous --trial', upgraded='--unsafe-timing').get(chain, '--preset hourly --trial')
         numbers = itertools.count(1)
         self.replicas, self.validators, self.watchers, self.providers = (
             [Node(self, f'{kind}{i + 1}', next(numbers), port) for i in range(count)]
@@ -184,9 +186,9 @@ class Cluster:
         self.nodes = self.replicas + self.validators + self.watchers + self.providers
         self.ghost = Node(self, 'replica0', next(numbers), 7401)  # an old machine that comes back with a replaced key
         self.executors = self.watchers + self.providers
-        sh(f'''{self.program} init {preset} --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
+        sh(f'''{self.program} init {FOUNDINGS[chain]} --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
             --providers {listed(self.providers[:2])} --seed {seed} {flags} '''
-           + '--guest guest.elf ' * bool(guest) + '--no-call-data ' * (guest == 'picky' and chain != 'upgraded') + '--set rules=0 ' * (chain == 'amended') + ' '.join(f'--set {k}={v}' for k, v in (CONSTANTS | dict(c.split('=') for c in changes)).items()))
+           + '--guest guest.elf ' * bool(guest) + '--no-call-data ' * (guest == 'picky' and chain != 'upgraded') + ' '.join(f'--set {k}={v}' for k, v in (CONSTANTS | dict(c.split('=') for c in changes)).items()))
         self.genesis = json.load(open('cluster/genesis/genesis.json'))
         # The second validator has the first's key, and the third provider the second's. Init can issue no certificate for those later.
         for twin, model in (self.validators[1], self.validators[0]), (self.providers[2], self.providers[1]):

@@ -14,7 +14,7 @@ OVERDRAFT = 10**9  # Every smaller amount that these users send is covered.
 
 
 class Episode(Spells):
-    GUEST, FLAGS = None, ''  # for kestrel init
+    CHAIN, GUEST, FLAGS, CHANGES = 'continuous', None, '', ()  # for kestrel init
 
     def __init__(self, cluster):
         super().__init__(cluster, Users(cluster))
@@ -24,7 +24,7 @@ class Episode(Spells):
         u = self.users
         begin(self.c, u, self.c.replicas + self.c.executors + [self.validator])
         self.record.event('chain', seed=self.c.seed, kind=name, constants=u.status['constants'])
-        u.fund()
+        self.fund()
         u.repeat('reading', 0.5, u.see_settled)
         self.story()
         u.sending = False
@@ -35,6 +35,8 @@ class Episode(Spells):
         for number in range(1, u.status['open_epoch']):
             u.ask('Ledger/Epoch', {'number': number})
         end(self.c, u)
+
+    def fund(self): self.users.fund()
 
     def audit(self):
         """Asks what can be asked only once every withdrawal is settled."""
@@ -110,6 +112,9 @@ class Undone(Episode):
             u.repeat('reading', 0.5, reader.read)
         for key in u.people[:2]:
             u.repeat('sending', 0.2, self.pay, key)
+        self.restores()
+
+    def restores(self):
         for step in self.rng.sample([self.twice_from_one_backup, self.from_images], 2):
             step()
         self.from_images(told=False)
@@ -144,19 +149,24 @@ class Undone(Episode):
             self.lose_blocks('backup', kept, restore)
 
     def from_images(self, told=True):
-        def restore():
-            for node in self.c.replicas:
-                sh(f'rm -r {node.data} && mv ram/{node.name}.image {node.data}')
-                node.settings['restored'] = told
-                node.start()
-                del node.settings['restored']
         self.pay_for(10)
+        self.lose_blocks('images' + ', untold' * (not told), self.take_images(), lambda: self.put_back_images(told))
+
+    def take_images(self):
+        """Returns a height that they have."""
         kept = self.users.height
         with self.fault('power', self.c.replicas):
             for node in self.c.replicas:
                 sh(f'cp -a {node.data} ram/{node.name}.image')
         self.mend()
-        self.lose_blocks('images' + ', untold' * (not told), kept, restore)
+        return kept
+
+    def put_back_images(self, told):
+        for node in self.c.replicas:
+            sh(f'rm -r {node.data} && mv ram/{node.name}.image {node.data}')
+            node.settings['restored'] = told
+            node.start()
+            del node.settings['restored']
 
     def pay_for(self, blocks):
         self.paying = True
@@ -184,6 +194,7 @@ class Undone(Episode):
         self.exchanges[True].start()
         self.reckon()
         self.verify_receipts()
+        self.take_receipt(self.send(u.people[2], 'pay', u.people[3].address, 1))  # of a block that the next restore keeps
 
     def take_receipt(self, move):
         path = f'receipt{next(self.c.serial)}.json'
@@ -191,12 +202,11 @@ class Undone(Episode):
         self.receipts.append(dict(path=path, height=move['saved'], since=self.record.now()))
 
     def verify_receipts(self):
-        """Checks every receipt so far against a new one, and then takes one of a block that the next restore keeps."""
+        """Checks every receipt so far against a new one."""
         sh(f'bin/kestrel receipt {self.shop.address} --out {(now := f"roster{next(self.c.serial)}.json")}')
         for r in self.receipts:
             done = subprocess.run(['bin/kestrel', 'verify', r['path'], '--chain', self.users.chain, '--roster', now], capture_output=True, text=True)
             self.record.event('verified', **r, code=done.returncode, said=done.stderr[-200:])
-        self.take_receipt(self.send(self.users.people[2], 'pay', self.users.people[3].address, 1))
 
     def reckon(self):
         """Once no order can be saved any more, it looks each up, and lets every reader finish."""
@@ -361,12 +371,14 @@ class Beacons(Episode):
         self.record.event('stretch', began=began, first=first, last=self.users.height, **state)
 
 
-EPISODES = dict(undone=Undone, new_guest=NewGuest, shortfall=Shortfall, beacons=Beacons)
-
-if __name__ == '__main__':
+def main(episodes):
     parser = argparse.ArgumentParser()
-    parser.add_argument('episode', choices=EPISODES)
+    parser.add_argument('episode', choices=episodes)
     parser.add_argument('--seed', type=int, default=1)
     args = parser.parse_args()
-    episode = EPISODES[args.episode]
-    in_namespaces(Cluster(args.seed, episode.GUEST, 'continuous', flags=episode.FLAGS, prunes=False), lambda c: episode(c).run(args.episode))
+    episode = episodes[args.episode]
+    in_namespaces(Cluster(args.seed, episode.GUEST, episode.CHAIN, episode.CHANGES, flags=episode.FLAGS, prunes=False), lambda c: episode(c).run(args.episode))
+
+
+if __name__ == '__main__':
+    main(dict(undone=Undone, new_guest=NewGuest, shortfall=Shortfall, beacons=Beacons))

@@ -33,6 +33,8 @@ class Episode(Rules):
 
 
 class Undone(Episode):
+    RESTORES = 4
+
     def judge(self):
         self.cast = self.events['cast'][0]
         self.no_alarm()
@@ -44,7 +46,7 @@ class Undone(Episode):
             self.books(e, [self.orders[id] | m for id, m in found.items() if m and m['to'] == self.cast['shop']])
         for e in self.events['paid']:
             self.must('P2 P112 the restored chain pays each of its withdrawals once, and no lost one', e['balance'] == sum(o['amount'] for o in self.saved if o['to'] == self.cast['payee']), e)
-        self.must('P0 four restores each lost ten blocks or more', sum(e['top'] >= e['resumed'] + 10 for e in self.events['undone']) == 4, self.events['undone'])
+        self.must('P0 each restore lost ten blocks or more', sum(e['top'] >= e['resumed'] + 10 for e in self.events['undone']) == self.RESTORES, self.events['undone'])
 
     def fate(self, height, since, until):
         """What the restores between two times did to a block of the first. It is None if the block lay too near where one cut."""
@@ -270,10 +272,7 @@ class Beacons(Episode):
             ('readyz', event('readyz', lambda e: none['began'] < e['began'] and e['t'] < none['t']), lambda e: e.update(status=200))]
 
 
-JUDGES = dict(undone=Undone, new_guest=NewGuest, shortfall=Shortfall, beacons=Beacons)
-
-
-def judged(lines): return JUDGES[next(e for e in lines if e.get('event') == 'chain')['kind']](lines)
+def judged(judges, lines): return judges[next(e for e in lines if e.get('event') == 'chain')['kind']](lines)
 
 
 def catches(judge, lines, rule, fits, change):
@@ -281,18 +280,22 @@ def catches(judge, lines, rule, fits, change):
     found = [line for line in lines if fits(line)]
     if found:
         change(found[len(found) // 2])
-    return any(rule in name and len(cases) > len(judge.broken.get(name, ())) for name, cases in judged(lines).broken.items())
+    return any(rule in name and len(cases) > len(judge.broken.get(name, ())) for name, cases in type(judge)(lines).broken.items())
 
 
-if __name__ == '__main__':
+def main(judges):
     parser = argparse.ArgumentParser()
     parser.add_argument('run')
     parser.add_argument('--doctor', action='store_true', help='also plant errors in the record, as judge.py does')
     args = parser.parse_args()
-    judge, missed = judged(read_record(args.run)), []
+    judge, missed = judged(judges, read_record(args.run)), []
     judge.report()
     if args.doctor and judge.events['end']:
         missed = [error[0] for error in judge.planted() if not catches(judge, read_record(args.run), *error)]
         print(f'Of {len(judge.planted())} errors planted in the record, the judge missed {missed or "none"}.')
     print(f'{len(judge.tested) - len(judge.broken)} passed, {len(judge.broken) + len(missed)} failed')
     sys.exit(1 if judge.broken or missed else 0)
+
+
+if __name__ == '__main__':
+    main(dict(undone=Undone, new_guest=NewGuest, shortfall=Shortfall, beacons=Beacons))

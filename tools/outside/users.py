@@ -551,7 +551,7 @@ class Users(Client):
         p.wait()
 
     def watch(self):
-        for node in self.c.nodes:
+        for node in self.c.replicas + self.c.validators + self.c.executors:
             self.repeat('reading', 0.25, self.look_at, node)
         self.repeat('reading', 0, self.note_load)
         for _ in range(3):
