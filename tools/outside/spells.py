@@ -130,7 +130,8 @@ class Spells(Faults):
         u, fee = self.users, self.users.status['constants']['move_fee'] + 1
         until(lambda: self.reached(WINDOW // 10), 150)
         self.record.event('usurped', done=self.amend('stranger.key', 'propose', '--set=move_fee=9'))
-        for command in ['propose', '--set=move_fee=8'], ['cancel'], ['propose', f'--set=move_fee={fee}', '--built-in-guest' if self.continuous else '--preset=continuous']:
+        change = ['--built-in-guest'] if self.continuous else ['--preset=continuous', '--set=rules=4']  # The judge knows only agreements.
+        for command in ['propose', '--set=move_fee=8'], ['cancel'], ['propose', f'--set=move_fee={fee}', *change]:
             before = u.height
             if not self.amend('cluster/authority.key', *command):
                 raise RuntimeError(f'the council could not {command}: see logs/amend.log')
