@@ -45,10 +45,14 @@ func (s servedWorld) Follow(_ context.Context, r *api.FollowRequest, stream *con
 
 func (s servedWorld) Epoch(_ context.Context, r *api.EpochRequest) (*api.EpochResponse, error) {
 	e, _ := s.world.ledger.Epoch(r.Number)
-	return &api.EpochResponse{Height: s.world.ledger.Height(), Epoch: &api.Epoch{
+	said := &api.Epoch{
 		Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Messages: e.Messages,
-		Start: e.Start.String(), Inbox: e.Inbox.String(), End: e.End.String(), Span: e.Span.String(),
-	}}, nil
+		Start: e.Start.String(), Inbox: e.Inbox.String(), End: e.End.String(),
+	}
+	if !e.Settled() {
+		said.Span = e.Span.String()
+	}
+	return &api.EpochResponse{Height: s.world.ledger.Height(), Epoch: said}, nil
 }
 
 func (s servedWorld) RoundTrip(r *http.Request) (*http.Response, error) {

@@ -1,6 +1,6 @@
 package main
 
-// This is one bad seat as users meet it. All others vote at once. Users keep their own account of how long it has made them wait.
+// This is one bad seat as users meet it. All others vote at once, or beside a mistaken seat within the short grace. Users keep their own account of how long it has made them wait.
 // They leave out the ticks of a dispute, which a bond pays for. A hostile seat meets none, since it can refill by voting anyway.
 
 type conduct int
@@ -40,6 +40,9 @@ func (h *holdout) late(s *waits) bool {
 	switch {
 	case h.conduct == mistaken && (s.disputed || h.without == "checking a vote's end"):
 		return false
+	case h.conduct == mistaken && s.confirmed < s.count && s.ages[s.confirmed] < int8(h.bucket.ShortGrace) &&
+		(h.bucket.Tokens(s.spent) > 0 || h.without == "holding an empty seat to a new claim"):
+		return false // The true claim has yet to tell against its vote.
 	case overdue <= s.confirmed && h.without == "owing votes on confirmed epochs":
 		return false
 	case h.conduct == hostile && h.without == "owing a vote on every pending epoch":
@@ -88,16 +91,20 @@ func (h *holdout) successors(s waits, debt uint64) {
 			}
 		})
 	}
-	h.tick(s, debt)
+	h.tick(s, debt, false)
+	if h.conduct == mistaken && s.confirmed < s.count && s.ages[s.confirmed]+1 < int8(h.bucket.ShortGrace) {
+		h.tick(s, debt, true)
+	}
 }
 
-func (h *holdout) tick(s waits, debt uint64) {
+// tick settles what it can, unless another seat is slow.
+func (h *holdout) tick(s waits, debt uint64, slow bool) {
 	counted, elector := s.count > s.confirmed, h.bucket.Tokens(s.spent) > 0
 	s.since = min(s.since+1, h.spacing)
 	for i := range s.count {
 		s.ages[i] = min(s.ages[i]+1, int8(h.bucket.Grace))
 	}
-	for !s.disputed && s.confirmed < s.count && (s.voted > s.confirmed || !elector) {
+	for !slow && !s.disputed && s.confirmed < s.count && (s.voted > s.confirmed || !elector) {
 		s.confirmed++
 	}
 	if !s.disputed && s.confirmed < h.overdue(&s) {

@@ -71,7 +71,7 @@ func usual() (all []variant) {
 	plant("honest", checkHonest, idle, "refilling when idle")
 	plant("hostile", hostile.check, small, "owing a vote on every pending epoch", "keeping the bucket at a rekey", "an empty bucket for unbonding money")
 	plant("dead", dead.check, small, "owing votes on confirmed epochs", "asking for a vote when idle", "serving the wait before a filling", "emptying at a game's end")
-	plant("mistaken", mistaken.check, small, "checking a vote's end", "emptying at a game's end")
+	plant("mistaken", mistaken.check, small, "checking a vote's end", "holding an empty seat to a new claim", "emptying at a game's end")
 	plant("joining", joining.check, small, "an empty bucket for a newcomer")
 	return all
 }

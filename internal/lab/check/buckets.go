@@ -41,6 +41,9 @@ func (m *model) late(s *seat) bool {
 	}
 	// The epoch after its reach closed first, so that one is overdue if any later one is.
 	reach := m.reach(s.voter)
+	if m.tokens(s) == 0 {
+		reach = m.reachAfter(s.voter, 0)
+	}
 	if s.joining && reach == 0 {
 		return len(m.outboxes) > 0
 	}

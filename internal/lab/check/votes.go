@@ -79,13 +79,13 @@ func (m *model) contested() bool {
 	return slices.ContainsFunc(m.gamesAtStart, func(g *game) bool { return len(g.claims) > 1 })
 }
 
-func (m *model) claimedEnds() (ends []chain.StateRoot) {
+func (m *model) claimedEnds(stood uint64) (ends []chain.StateRoot) {
 	if m.contested() {
 		return nil
 	}
 	for parent, epoch := m.last, m.confirmed+1; ; epoch++ {
 		g := m.byID[parent.serial*serialUnit+epoch]
-		if g == nil || len(g.claims) == 0 || g.ticks < bucketOf(m.played()).shortGrace {
+		if g == nil || len(g.claims) == 0 || g.ticks < stood {
 			return ends
 		}
 		parent = g.claims[0]
@@ -94,8 +94,11 @@ func (m *model) claimedEnds() (ends []chain.StateRoot) {
 }
 
 // reach is the newest epoch for which a seat's votes count.
-func (m *model) reach(v voter) uint64 {
-	claimed, counting := m.claimedEnds(), 0
+func (m *model) reach(v voter) uint64 { return m.reachAfter(v, bucketOf(m.played()).shortGrace) }
+
+// reachAfter goes by the claims that have stood for so many ticks.
+func (m *model) reachAfter(v voter, stood uint64) uint64 {
+	claimed, counting := m.claimedEnds(stood), 0
 	for counting < len(v.ends) && (counting >= len(claimed) || v.ends[counting] == claimed[counting]) {
 		counting++
 	}

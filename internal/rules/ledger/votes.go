@@ -67,13 +67,15 @@ type standings struct {
 	claimed   ends // These are the ends of the claims on the oldest pending epochs. There are none while a game is contested.
 }
 
-func (l *Ledger) standings() standings {
+// A liar can claim before the honest seat has had its turn. So a claim tells against a vote only once there has been time to contest it.
+func (l *Ledger) standings() standings { return l.standingsAfter(l.Played().WaitBucket().ShortGrace) }
+
+// standingsAfter goes by the claims that have stood for so many ticks.
+func (l *Ledger) standingsAfter(stood uint64) standings {
 	s := standings{confirmed: l.ConfirmedEpoch()}
 	if l.Contested() {
 		return s
 	}
-	// A liar can claim before the honest seat has had its turn. So a claim tells against a vote only once there has been time to contest it.
-	stood := l.Played().WaitBucket().ShortGrace
 	for g := l.gameByID[l.rootID()]; g != nil && len(g.claims) > 0 && g.Ticks() >= stood; g = l.gameByID[g.next(0)] {
 		s.claimed = s.claimed.with(g.claims[0].end)
 	}

@@ -43,12 +43,16 @@ func (d *Draft) chargeSeats(tick bool) {
 		return
 	}
 	l.closed = slices.Concat(l.closed[left(uint64(len(l.closed))+1, b.Grace):], []uint64{l.OpenEpoch() - 1})
-	s := l.standings()
+	usual, atOnce := l.standings(), l.standingsAfter(0)
 	for _, was := range l.seats {
-		seat, late := was, s.reach(was.Voter) < l.overdue(b.GraceAt(was.Spent))
+		reach := usual.reach(was.Voter)
+		if !was.Elector(b) { // Otherwise wrong ends would win back a veto while each claim was new.
+			reach = atOnce.reach(was.Voter)
+		}
+		seat, late := was, reach < l.overdue(b.GraceAt(was.Spent))
 		if !seat.Joining {
 			seat.Spent = b.AfterTick(seat.Spent, late, counted, spared)
-		} else if late = s.reach(was.Voter) < max(l.overdue(b.Grace), min(l.OpenEpoch()-1, 1)); !late {
+		} else if late = reach < max(l.overdue(b.Grace), min(l.OpenEpoch()-1, 1)); !late {
 			seat.Spent, seat.Joining, seat.excused = 0, false, l.OpenEpoch()-1
 		}
 		if !late {
