@@ -14,4 +14,9 @@ But the small scenario did the same on a simulated clock.
 It is then an elector again, and nothing is settled until the claim has stood and those tokens have drained. That takes seven blocks at the reference constants.
 
 Refilling an empty bucket only by confirmed votes would be no mend, since liars could then keep a returning honest seat out by delaying each epoch.
-`broken-seats-small` shows the bug only in some runs, by its limit on the slow seats' wait.
+
+**The mend.** For a seat with no whole token, a claim tells against its vote at once. The short grace is there so that a lone lie costs an honest seat no tokens, and an empty one has none to lose.
+An honest seat that comes back still refills: its vote agrees with the true claim, or there is no claim, or its own claim makes every vote count.
+A mistaken seat can still refill while no validator has claimed the epoch.
+
+**Tests.** `TestWrongEndsRefillNoEmptyBucketThoughAnotherSeatIsSlow` failed before, and `proofs/votes` plants the error. `broken-seats-small` showed the bug only in some runs, by its limit on the slow seats' wait.
