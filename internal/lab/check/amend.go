@@ -86,6 +86,7 @@ func (m *model) amend(move chain.Amend) *breach {
 	case !guestMayFollow(old, next), !kernelMayFollow(old, next):
 		return broke(IllegalMove, "its guest is not allowed")
 	}
+	next.repair = repairs(old, next)
 	m.serial, m.announced, m.notice, m.noticeAdded = move.Serial, next, m.UnbondBlocks, 0
 	return nil
 }

@@ -145,11 +145,10 @@ func withVotes(c chain.Constants, edition uint64) chain.Constants {
 }
 
 // noticeWaits is rule 7. Some terms must be pending.
-func (m *model) noticeWaits() bool { return len(m.debts) > 0 && !repairs(m.inForce(), m.announced) }
+func (m *model) noticeWaits() bool { return len(m.debts) > 0 && !m.announced.repair }
 
 // repairIsDue is rule 8: the guest that is to be replaced could still pay a top-up to a thief.
 func (m *model) repairIsDue() bool {
 	t := m.inForce()
-	pending := m.announced != nil && repairs(t, m.announced)
-	return m.keepsDebts() && (pending || t.Since > 0 && m.paid()+1 < t.Since && repairs(m.terms.of(t.Since-1), t))
+	return m.keepsDebts() && (m.announced != nil && m.announced.repair || t.repair && m.paid()+1 < t.Since)
 }

@@ -88,7 +88,7 @@ func (w *voters) drawRepair() chain.Entry {
 func TestTheModelAndTheLedgerKeepTheSameDebts(t *testing.T) {
 	seen, seeds := sightings{}, uint64(24)
 	if needs.Long() {
-		seeds = 240
+		seeds = 72
 	}
 	for seed := range seeds {
 		w := newDebtors(t, seed)

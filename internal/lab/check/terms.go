@@ -14,7 +14,8 @@ type terms struct {
 	*chain.Terms
 	chain.Enactment
 	pieces    map[chain.Hash][]byte
-	enactedAt uint64 // Only the model sets it.
+	enactedAt uint64 // Only the model sets this and the next.
+	repair    bool
 }
 
 func parseTerms(text []byte) (*terms, error) {
@@ -48,7 +49,7 @@ func (t *terms) installedBy(epoch uint64) (image trace.Image) {
 func (t *terms) inThirdEdition() *terms {
 	next := *t.Terms
 	next.Constants.Rules, next.NoData = thirdEdition, t.Constants.Rules == 0
-	return &terms{Terms: &next, Enactment: chain.Enactment{Terms: sha256.Sum256(next.Encode())}, pieces: t.pieces}
+	return &terms{Terms: &next, Enactment: chain.Enactment{Terms: sha256.Sum256(next.Encode())}, pieces: t.pieces, repair: t.repair}
 }
 
 // enactments are all the terms that have been in force, from the genesis's on.

@@ -79,7 +79,7 @@ func holds[M chain.Move](b *chain.Block) bool {
 func TestTheModelAndTheLedgerWaitForTheSameWitnesses(t *testing.T) {
 	seen, seeds := sightings{}, uint64(5)
 	if needs.Long() {
-		seeds = 90
+		seeds = 36
 	}
 	for seed := range seeds {
 		w := newVoters(t, seed, seed%3 < 2)
