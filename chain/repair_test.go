@@ -1,6 +1,11 @@
 package chain
 
-import "testing"
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
 
 // The notice of any other amendment stands while there is a debt, and only edition 5 can write one off.
 func TestARepairMayLengthenAWindowThatIsTooShortForVotes(t *testing.T) { // bug 3380
@@ -18,4 +23,19 @@ func TestARepairMayLengthenAWindowThatIsTooShortForVotes(t *testing.T) { // bug 
 	if next.Constants = next.Constants.FitWindow(); next.Repairs(old) {
 		t.Error("a window that is longer than votes need is a repair")
 	}
+}
+
+func TestAChainOfOver400SeatsCanReachEdition5(t *testing.T) {
+	bug, old := known.Bug(t, 3383), &Terms{Constants: ReferenceContinuousOf(ProgressRules), Council: []Key{KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))}, Quorum: 1}
+	if old.Constants.Seats = MaxVotingSeats + 1; old.Validate() != nil {
+		t.Fatal(old.Validate())
+	}
+	for _, seats := range []uint64{old.Constants.Seats, MaxVotingSeats} {
+		next := *old
+		next.Constants.Rules, next.Constants.Seats = KnownRules, seats
+		if next.Constants = next.Constants.WithWindowForVotes(); next.checkAgainst(old) == nil {
+			return
+		}
+	}
+	bug.Errorf("it can neither keep its seats nor give any up")
 }

@@ -32,7 +32,7 @@ Two debts of 2^63 would wrap to 0, so the sum saturates, and is worked out afres
 
 The gate was the leader's policy, so no replay needs it. An older edition's repair can again be stalled by a flood, in more ways than before, but `propose` no longer writes one for a chain that is short.
 One rule is left, with no state: the leader refuses a top-up while such a repair is pending. The rules of editions 3 and 4 that keep a close for a repair stay, since stored blocks replay by them.
-A continuous chain whose window is too short for votes cannot take edition 5 in a repair. It can announce a longer window with edition 5, cover its debts, and change the guest in that amendment, but a thief can hold that notice back with new debts.
+A continuous chain whose window is too short for votes could not at first take edition 5 in a repair. [It now can](checking-edition-5.md#did-a-stored-chain-lose-a-way-out), unless it has over 400 seats.
 
 ## Balances that exceed the escrow (bug 3155)
 

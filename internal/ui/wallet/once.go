@@ -426,7 +426,9 @@ func (w *Wallet) failure(ctx context.Context, j *job, m *api.Move) (why string, 
 		return fmt.Sprintf("order %s was rejected by Kestrel and refunded: %s.", m.Id, m.Refund.Rejection), nil
 	}
 	if d := m.Withdrawal; d != nil && arrived(d) {
-		if d.Sale == nil && d.Stage == api.Stage_STAGE_REJECTED {
+		if d.Sale == nil && d.Rejection == "written_off" {
+			why = fmt.Sprintf("order %s became a debt, which the council has written off. Kestrel took the money, and it does not come back.", m.Id)
+		} else if d.Sale == nil && d.Stage == api.Stage_STAGE_REJECTED {
 			why = fmt.Sprintf("order %s was rejected by Kestrel: %s.", m.Id, d.Rejection)
 		}
 		return why, nil

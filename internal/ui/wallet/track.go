@@ -136,7 +136,7 @@ func describeStage(d *api.Withdrawal, v verdict) string {
 	case d.Expected != nil:
 		when = fmt.Sprintf("Expected at %s, and at the latest %s.", moment(d.Expected), moment(d.Latest))
 	}
-	if d.Overdue && d.Sale == nil {
+	if d.Overdue && d.Sale == nil && d.Owed == nil {
 		stage = "overdue"
 	}
 	return fmt.Sprintf("%-10s %s\n%10s %s\n", stage, d.Why, "", when)
