@@ -64,6 +64,8 @@ const (
 	Debts
 	// Witnesses lets the wait after an outage end as soon as witnesses vouch that no block is lost.
 	Witnesses
+	// Recalls has validators call again at once, so that replicas need wait only briefly after a restart or a burst of losses.
+	Recalls
 
 	features
 )
@@ -92,6 +94,7 @@ var firstEdition = [features]uint64{
 
 	Applications: KernelRules,
 	Votes:        5,
+	Recalls:      5,
 	Witnesses:    5,
 	SignedFees:   5,
 	Debts:        5,

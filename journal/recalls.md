@@ -1,6 +1,6 @@
 # Recalls: ticks through restarts and short cuts
 
-**No edition turns this on yet.** It waits for an attack by someone who did not write it.
+[The manual](../docs/recalls.md) has the rules.
 
 **Decision.** After a burst of losses a replica hangs up on every seat, waits 1.65 s for their calls, and forgets the burst. It waits as long after a start, where it waited 6 s.
 The code is in `echo/recall.go`, `echo/burst.go`, `seatport/recall.go` and the two files `spare.go`.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
@@ -39,16 +38,21 @@ func TestALeaderThatRestartsJustBeforeABlockLeavesNoGapOfFourSeconds(t *testing.
 	})
 }
 
-func TestFollowersThatRestartInTurnCostNoTick(t *testing.T) {
-	for name, inTurn := range map[string]int{"always the same": 1, "all four": 4} {
+// A validator of edition 4 may take 6 s to call again, so there the ticks must stop while three replicas have just started.
+func TestFollowersThatRestartInTurnCostNoTick(t *testing.T) { // bug 2600
+	for name, play := range map[string]struct {
+		inTurn int
+		rules  uint64
+		ticks  bool
+	}{
+		"all four":                     {4, 5, true},
+		"all four in edition 4":        {4, chain.ProgressRules, false},
+		"always the same in edition 4": {1, chain.ProgressRules, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				fail := t.Errorf
-				if inTurn > 1 {
-					fail = known.Bug(t, 2600).Errorf
-				}
 				constants := testConstants()
-				constants.BlockTime, constants.EpochBlocks = chain.Duration(2*time.Second), 5
+				constants.BlockTime, constants.EpochBlocks, constants.Rules = chain.Duration(2*time.Second), 5, play.rules
 				c := startCluster(t, 5, constants)
 				leader, followers := c.roles()
 				cl := c.dial(leader)
@@ -56,15 +60,15 @@ func TestFollowersThatRestartInTurnCostNoTick(t *testing.T) {
 				must(t, err)
 				c.blocks(cl, 7)
 				for i := range 6 {
-					m := followers[i%inTurn]
+					m := followers[i%play.inTurn]
 					m.stop()
 					c.start(m)
 					next := time.After(2 * time.Second)
 					c.awaitServing(m, true)
 					<-next
 				}
-				if lost := slices.DeleteFunc(c.blocks(cl, 13)[7:], func(b *chain.Block) bool { return b.Tick }); len(lost) > 0 {
-					fail("%d of 6 blocks are no tick", len(lost))
+				if lost := slices.DeleteFunc(c.blocks(cl, 13)[7:], func(b *chain.Block) bool { return b.Tick }); play.ticks != (len(lost) == 0) {
+					t.Errorf("%d of 6 blocks are no tick", len(lost))
 				}
 			})
 		})

@@ -1,6 +1,8 @@
 # Bug 2600: followers that restart in turn stop the clock
 
-**Open. Found by** the tester of the core, with `one-at-a-time-stops-the-clock.py restart`. The fix of [bug 2014](bug-2014-a-round-before-the-seats-can-call.md) made it.
+**Fixed in edition 5** by [recalls](../recalls.md). The rest tells how it stands in older editions.
+
+**Found by** the tester of the core, with `one-at-a-time-stops-the-clock.py restart`. The fix of [bug 2014](bug-2014-a-round-before-the-seats-can-call.md) made it.
 
 **How it showed.** One seat was silent, and every 2 s the next follower was killed and started. Of 63 blocks 3 were ticks, and a withdrawal missed its bound. At 3.3 s apart half were lost. At 4.5 s none was. Restarts that waited for `safe-to-stop` lost ticks too, until [bug 2703](bug-2703-safe-to-stop-agreed-too-soon.md) was fixed.
 
@@ -31,4 +33,4 @@ These are single runs on real processes, with five clusters on two cores.
 | restarts about 3.2 s apart | paid by block 27 | by block 37 |
 | cuts in turn ([bug 2601](bug-2601-cuts-in-turn-stop-the-clock.md)) | 3 to 6 ticks, in earlier runs | 5 |
 
-**Test.** `TestFollowersThatRestartInTurnCostNoTick`, which is marked. Its control restarts one follower as often, and loses no tick.
+**Test.** `TestFollowersThatRestartInTurnCostNoTick`, which plays both editions. Its control restarts one follower as often, and loses no tick.

@@ -1,6 +1,8 @@
 # Bug 2601: followers that are cut off in turn stop the clock
 
-**Open. Found by** the tester of the core, with `one-at-a-time-stops-the-clock.py cut`.
+**Fixed in edition 5** by [recalls](../recalls.md). The rest tells how it stands in older editions.
+
+**Found by** the tester of the core, with `one-at-a-time-stops-the-clock.py cut`.
 
 **How it showed.** Every 2 s the next follower lost all its packets for 0.5 s. Of 63 blocks 6 were ticks, and 3 in our run. A withdrawal missed its bound.
 
@@ -16,4 +18,4 @@ The seat's three sound paths may be to the three that were cut last, and no repl
 
 **Left to try.** We have not shown that a cut of just 0.5 s can keep a seat out for all of 6 s. The doubt might last in proportion to the burst. That needs a bound on TCP's recovery from bursts that are aimed at its retransmissions, and we have none.
 
-**Test.** `TestFollowersThatAreCutOffInTurnLeaveAMajorityOfRounds`, which is marked. It also shows that two followers in turn leave three sound replicas.
+**Test.** `TestReplicasThatAreCutOffInTurnLeaveAMajorityOfRounds`. `TestWithoutRecallsOnlyTwoFollowersMayBeCutOffInTurn` shows that two followers in turn leave three sound replicas.

@@ -3,8 +3,6 @@ package echo
 import (
 	"testing"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // alwaysSound counts those of five replicas whose probes void no round, while some take turns to be cut off for 0.5 s in every 2 s.
@@ -27,12 +25,12 @@ func alwaysSound(inTurn int) (sound int) {
 	return sound
 }
 
-func TestFollowersThatAreCutOffInTurnLeaveAMajorityOfRounds(t *testing.T) {
+// Without recalls, a cut may keep a seat out for 6 s. TestReplicasThatAreCutOffInTurnLeaveAMajorityOfRounds has them.
+func TestWithoutRecallsOnlyTwoFollowersMayBeCutOffInTurn(t *testing.T) {
 	if sound := alwaysSound(2); sound != 3 {
 		t.Errorf("with two followers in turn, the rounds of %d replicas count", sound)
 	}
-	bug := known.Bug(t, 2601)
-	if sound := alwaysSound(4); sound < 3 {
-		bug.Errorf("with four followers in turn, the rounds of %d replicas count", sound)
+	if sound := alwaysSound(4); sound >= 3 {
+		t.Errorf("with four followers in turn, the rounds of %d replicas count", sound)
 	}
 }

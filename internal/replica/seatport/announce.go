@@ -17,7 +17,7 @@ func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 	if l.ConfirmedEpoch()+1 < l.OpenEpoch() {
 		oldest = played
 	}
-	s.Voting = played.Voting()
+	s.Voting, s.Recalls = played.Voting(), played.Has(chain.Recalls)
 	bucket := played.WaitBucket()
 	for _, seat := range l.Seats() {
 		if s.Voting && !bucket.HasSpare(seat.Spent, seat.Silent) {
