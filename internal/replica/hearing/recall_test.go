@@ -83,3 +83,107 @@ func TestAConfirmationCostsNoRoundIfNoLineIsNewOrNoLaterGameIsListed(t *testing.
 		}
 	}
 }
+
+// heldTwin is a seat with two validators. Someone on the paths of the second lets its backings through, and none of its answers.
+type heldTwin struct {
+	*table
+	seat        *Seat
+	sound, held *Line
+	height      uint64
+}
+
+func newHeldTwin(t *testing.T) *heldTwin {
+	b := &heldTwin{table: newTable(t)}
+	b.sound = b.connect(honest, truth)
+	b.seat = b.sound.seat
+	b.held = b.dial(1)
+	return b
+}
+
+func (b *heldTwin) dial(process uint32) *Line {
+	l, _ := b.seat.Connect(process)
+	b.must(l.Back(backing(truth)))
+	return l
+}
+
+// call begins a round, and returns the line that is asked in it.
+func (b *heldTwin) call() *Line {
+	b.height++
+	b.called(b.height, listOf(seals(1)...))
+	return b.asked()
+}
+
+func (b *heldTwin) asked() *Line {
+	b.BeginTurns(b.seats)
+	l := b.seat.turn.line
+	b.Ask(l)
+	return l
+}
+
+func (b *heldTwin) cut(d time.Duration) { b.passWith(d, func(s *Sweep) { s.Silent = true }) }
+
+func (b *heldTwin) hangUp() {
+	b.cut(500 * ms)
+	b.sound.Disconnect()
+	b.held.Disconnect()
+	b.sound, b.held = b.dial(0), b.dial(1)
+}
+
+func (b *heldTwin) wait(d time.Duration) {
+	b.passWith(d, func(s *Sweep) { s.Recalled, s.JustOpened = true, true })
+}
+
+func (b *heldTwin) endWait() { b.passWith(20*ms, func(s *Sweep) { s.WaitEnded = true }) }
+
+func TestARecallDoesNotHandTheTurnBackToATwinThatHasFailed(t *testing.T) { // bug 3400
+	for name, spoil := range map[string]func(*heldTwin){
+		"the hang-up ends a turn": func(b *heldTwin) {
+			b.call()
+			b.hangUp()
+			b.wait(time.Second)
+		},
+		"a call ends a turn that the cut has held up": func(b *heldTwin) {
+			b.call()
+			b.cut(500 * ms)
+			b.height++
+			b.called(b.height, listOf(seals(1)...))
+			b.held.Disconnect()
+			b.BeginTurns(b.seats)
+			b.hangUp()
+			b.wait(time.Second)
+		},
+		"the wait's end ends a turn": func(b *heldTwin) {
+			b.hangUp()
+			b.wait(1600 * ms)
+			b.call()
+			b.wait(40 * ms)
+		},
+	} {
+		b := newHeldTwin(t)
+		if b.call() != b.held {
+			t.Fatal("the held twin has not had the first turn")
+		}
+		b.untilDone()
+		spoil(b)
+		if b.endWait(); b.asked() != b.sound {
+			t.Errorf("%s: the held twin has the round that counts", name)
+		}
+	}
+}
+
+func TestATwinThatFailsARoundWhichCountsIsNotExcusedByACut(t *testing.T) {
+	for _, hangsUp := range []bool{false, true} {
+		b := newHeldTwin(t)
+		b.call()
+		if b.cut(160 * ms); hangsUp {
+			b.held.Disconnect()
+			b.held = b.dial(1)
+		}
+		b.untilDone()
+		b.hangUp()
+		b.wait(time.Second)
+		if b.call() != b.sound {
+			t.Errorf("it hung up (%v), and has the next turn too", hangsUp)
+		}
+	}
+}

@@ -24,6 +24,8 @@ var (
 //
 // A validator whose turn has failed gets no other while its twin can take one, until a turn of the twin's fails too.
 // Otherwise one that has hung, or whose path someone holds, could take each turn by calling and backing again.
+// But a turn that the replica's own cut or recall has ended is no failure, unless its round counts. Otherwise
+// each cut could put the blame on the twin that works, and hand the other the round after it.
 type Seat struct {
 	Owner   chain.Key
 	Playing chain.Key // Every line has proved this key.
@@ -32,6 +34,7 @@ type Seat struct {
 	turn     turn
 	failed   *uint32 // The last turn that failed was this process's. It is nil if none has.
 	failedIn int     // That turn was in this round.
+	excused  bool    // The link is cut, or the seats are being recalled.
 	rebacked bool    // A line has sent a backing since the queue was last put in order; see twins.go.
 	called   bool    // It has had a line to this replica.
 
@@ -115,8 +118,19 @@ func (l *Line) Disconnect() {
 	if t := &l.seat.turn; t.line == l {
 		t.line = nil
 		if t.failed() || !t.finished() {
-			l.seat.failed, l.seat.failedIn = new(l.process), t.round
+			t.lostBy = new(l.process)
+			l.seat.blame(l.process)
 		}
+	}
+}
+
+// Excuse comes before the replica hangs up on a seat for a fault of its own link.
+func (s *Seat) Excuse() { s.excused = true }
+
+// blame notes that a process has failed the seat's last turn.
+func (s *Seat) blame(process uint32) {
+	if t := &s.turn; !s.excused || t.missed || t.passed {
+		s.failed, s.failedIn = &process, t.round
 	}
 }
 
@@ -128,7 +142,8 @@ func (l *Line) leaveQueue() {
 func (s *Seat) choose(fit func(*Line) bool) *Line {
 	if last := s.turn.line; last != nil && s.turn.failed() {
 		last.leaveQueue()
-		s.lines, s.failed, s.failedIn = append(s.lines, last), new(last.process), s.turn.round
+		s.lines = append(s.lines, last)
+		s.blame(last.process)
 	}
 	s.turn.line = nil
 	return s.first(fit)
@@ -153,7 +168,11 @@ func (s *Seat) first(fit func(*Line) bool) (fallback *Line) {
 // It is told so, unless its turn began late. Otherwise whoever can end one line could choose
 // when the next begins, and so have the seat give up each good one in turn.
 func (s *Seat) noteMissed(round int) {
-	if t := &s.turn; t.round == round && t.line != nil && !t.finished() && !t.passed {
+	switch t := &s.turn; {
+	case t.round != round:
+	case t.lostBy != nil:
+		s.failed, s.failedIn = t.lostBy, round
+	case t.line != nil && !t.finished() && !t.passed:
 		t.missed, t.line.missed = true, !t.late
 	}
 }

@@ -27,6 +27,8 @@ const partsAsked = 16
 type turn struct {
 	round int   // It is 0 before the seat's first turn.
 	line  *Line // It is nil once that connection has ended.
+	// This process's connection ended before the turn did. It is nil if none has.
+	lostBy *uint32
 
 	claim   chain.Name   // This claim is yet to be asked for, unless it is zero. It uses and earns no credit.
 	refusal chain.Reason // This is why the seat may not make a claim that it backs and the game lacks.

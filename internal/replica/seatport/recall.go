@@ -39,5 +39,8 @@ func (l *loop) hangUpOnPlayers() {
 	l.Counts.Jams.Add(1)
 	l.Log.Info("the link lost all packets for a moment, so the seats are to call again", "connections", l.Counts.Playing.Load())
 	l.Host.ExpectCalls()
-	l.eachPlayer(func(*playerConn) error { return errGone })
+	l.eachPlayer(func(p *playerConn) error {
+		p.seat.heard.Excuse()
+		return errGone
+	})
 }
