@@ -27,8 +27,14 @@ const (
 // hailing is how many hails are sent, and for how many pauses an answer is awaited. After patient ones that get none, the seat calls as a stranger would.
 type hailing struct{ sends, pauses int }
 
-// The brief ones wait for a round trip of a sound path. They cost a replica that is down about as much as the patient ones do.
-var patientHails, briefHails = hailing{50, 50}, hailing{3, 8}
+var (
+	patientHails = hailing{50, 50}
+	// These wait for a round trip of a sound path, and for the longest queue that a replica's probes allow.
+	// They cost a replica that is down about as much as the patient ones do.
+	briefHails = hailing{3, 20}
+	// These are for a path that has been dropping hails, where the call follows in any case.
+	hastyHails = hailing{3, 8}
+)
 
 // echo is what the reply to a hail begins with. It is the hail's ticket, which is random, so that only someone on the path can reply.
 func echo(hail []byte) []byte { return hail[BadgeOffset-8 : BadgeOffset : BadgeOffset] }
@@ -65,7 +71,7 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose, how 
 		k.badge, shown, _ = c.request(address)
 		hail := make([]byte, HailSize)
 		copy(hail, k.encode())
-		body, sender, answered := exchange(ctx, address, hail, how)
+		body, sender, answered := c.exchange(ctx, address, hail, how)
 		if !answered {
 			return nil, errUnanswered
 		}
@@ -96,14 +102,25 @@ func (c *Caller) request(address string) (_ Badge, playing chain.Key, granted bo
 }
 
 // exchange sends a hail until it is answered, or refused, or has been sent often enough.
-func exchange(ctx context.Context, address string, hail []byte, how hailing) (body []byte, from net.Addr, answered bool) {
-	host, port, _ := net.SplitHostPort(address)         // A bad address leaves no host.
-	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // The call that follows fails too, and says why.
-	var addresses []string
-	for _, ip := range ips[:min(len(ips), mostHailed)] {
-		addresses = append(addresses, net.JoinHostPort(ip, port))
+func (c *Caller) exchange(ctx context.Context, address string, hail []byte, how hailing) (body []byte, from net.Addr, answered bool) {
+	addresses := c.pathTo(address).found
+	if how == patientHails || len(addresses) == 0 {
+		addresses = c.find(ctx, address)
 	}
 	return exchangeAmong(ctx, addresses, hail, how)
+}
+
+// find looks up a name, and keeps what it finds for the spare calls.
+func (c *Caller) find(ctx context.Context, address string) (found []string) {
+	host, port, _ := net.SplitHostPort(address) // A bad address leaves no host.
+	ips, _ := c.lookUp(ctx, host)               // The call that follows fails too, and says why.
+	for _, ip := range ips[:min(len(ips), mostHailed)] {
+		found = append(found, net.JoinHostPort(ip, port))
+	}
+	if len(found) > 0 {
+		c.notePath(address, func(p *path) { p.found = found })
+	}
+	return found
 }
 
 // exchangeAmong hails a name's addresses in turn, since any of them may be dead.

@@ -173,7 +173,7 @@ func (c *Caller) inquire(ctx context.Context, address string, epoch uint64) (bod
 func (c *Caller) hailOrKnock(ctx context.Context, address string, hail []byte, knockSize int) (body []byte, err error) {
 	dial := dialer(c.Dial)
 	if dial == nil {
-		body, _, answered := exchange(ctx, address, hail, patientHails)
+		body, _, answered := c.exchange(ctx, address, hail, patientHails)
 		if answered {
 			return body, nil
 		}

@@ -19,10 +19,14 @@ var errUnanswered = errors.New("no hail was answered")
 type path struct {
 	answered   time.Time // The last notice came then.
 	dropsHails bool
+	found      []string // Its name last stood for these. A spare call goes by them, since a name server may be slow.
 }
 
 // CallSpare is a call to play that begins beside others.
 func (c *Caller) CallSpare(ctx context.Context, address string) (*Conn, error) {
+	if c.pathTo(address).dropsHails {
+		return c.call(ctx, address, Play, hastyHails)
+	}
 	return c.call(ctx, address, Play, briefHails)
 }
 
@@ -35,8 +39,14 @@ func (c *Caller) pathTo(address string) path {
 	return c.paths[address]
 }
 
-func (c *Caller) noteAdmitted(address string, hailed bool) {
+func (c *Caller) notePath(address string, change func(*path)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.paths[address] = path{c.paths[address].answered, !hailed}
+	p := c.paths[address]
+	change(&p)
+	c.paths[address] = p
+}
+
+func (c *Caller) noteAdmitted(address string, hailed bool) {
+	c.notePath(address, func(p *path) { p.dropsHails = !hailed })
 }

@@ -1,12 +1,15 @@
 package seatwire
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // The port has a listener that answers no hail, and hangs up on every connection.
@@ -27,5 +30,50 @@ func TestASpareCallWithNoAnswerConnectsOnlyWhereHailsAreDropped(t *testing.T) {
 		if _, err := caller.CallSpare(t.Context(), address); err == nil || errors.Is(err, errUnanswered) != hailed {
 			t.Errorf("where hails were answered (%v), it ends with %v", hailed, err)
 		}
+	}
+}
+
+// answerHailsAfter returns the port of a replica that answers each hail late, and with no notice.
+func answerHailsAfter(t *testing.T, delay time.Duration) (port string) {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { socket.Close() })
+	go func() {
+		for {
+			hail := make([]byte, HailSize)
+			_, from, err := socket.ReadFrom(hail)
+			if err != nil {
+				return
+			}
+			time.AfterFunc(delay, func() { _, _ = socket.WriteTo(echo(hail), from) })
+		}
+	}()
+	_, port, _ = net.SplitHostPort(socket.LocalAddr().String())
+	return port
+}
+
+// A queue of under 200 ms at the replica costs its rounds nothing, and adds to the 100 ms of a sound path.
+func TestASpareCallWaitsOutAQueueThatTheProbesAllow(t *testing.T) { // bug 3401
+	needs.RealClock(t)
+	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
+	if _, err := caller.CallSpare(t.Context(), "127.0.0.1:"+answerHailsAfter(t, 300*time.Millisecond)); errors.Is(err, errUnanswered) {
+		t.Error(err)
+	}
+}
+
+func TestASpareCallNeedsNoNameServer(t *testing.T) { // bug 3402
+	needs.RealClock(t)
+	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
+	address := "replica:" + answerHailsAfter(t, 0)
+	caller.lookUp = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
+	_, _ = caller.Call(t.Context(), address, Play) // The reply is no notice.
+	caller.lookUp = func(context.Context, string) ([]string, error) { return nil, context.DeadlineExceeded }
+	for range 2 {
+		if _, err := caller.CallSpare(t.Context(), address); errors.Is(err, errUnanswered) {
+			t.Error(err)
+		}
+		_, _, _ = caller.exchange(t.Context(), address, make([]byte, HailSize), patientHails)
 	}
 }
