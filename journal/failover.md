@@ -75,5 +75,7 @@ So the election gains about 0.6 s for a killed leader, and hedging 28 s for a si
 The followers sent that block's moves again, and the answer `duplicate` waited for that first block like any other. But it names a committed block, and holds whoever leads. It now leaves at once. The simulated case took 4.08 s before, and is now within 2.4 s.
 
 **The target of 3 s was missed in two of the last five runs with a killed leader.** Their records were not kept, so the cause is a guess: the earliest callers wait 2 s, the election, 0.25 s for moves to be sent again, and a commit of 14,000 moves on crowded cores. Those who miss that block wait 0.35 s more.
+Two later runs on edition 5 logged each block. The election took 0.08 s, and a block of 13,000 to 17,000 moves took 0.86 to 1.41 s to build and commit, where the target leaves 0.67 s. That fits the guess.
+But the host was overloaded, a third of the requests left late, and the p99 was 8.1 and 9.3 s, so they do not prove it.
 
 **At 10,000 a second these cores cannot tell.** With a fiftieth of the users on connections of their own, a killed leader gave 3.78* and 28.4*, and a silent one 3.34 and 12.4*. It was not measured whether hedging deepens such an overload.

@@ -82,10 +82,10 @@ In no run did a lie gain a tick, a round count without the honest seat's turn, o
 The last of those is the sharp test: with a wait of 0.6 s planted, 9 waits of 11 ended without the seat, and yet no round did. The short bursts were timed at random within a span, and not by the seat's own calls.
 The 198 liars shared one process, which was at times too short of processor to have them all back in time. At worst it had none.
 The drills `cuts-in-turn` and `restarts-in-turn` have 200 seats on loopback. In two runs of each, all 62 blocks of the longest wait were ticks.
-A third run of each failed, with 38 and 34 blocks that were no ticks, though no lie gained one. Three drills then shared three cores, which kept each leader from a core for about a minute, and that build also failed to pass on some votes. The two causes were not told apart.
+A third run of each failed, with 38 and 34 blocks that were no ticks, though no lie gained one. Three drills then shared three cores, which kept each leader from a core for about a minute, and that build also failed to pass on some votes. [Lack of cores is enough](stealing-recalls.md#the-drills) to fail them.
 
 ## What is left
 
 - **Cuts at all five at once** miss the 95%. A round that is called 0.5 to 1.1 s before such a cut ends over two blocks later, and some of those cuts bring an election. Ending the wait after 1.15 s if every process that was hung up on is back would mend the first, unless a liar stays away. It is not built.
 - A cut of over about 1.8 s still costs that replica 8 s or more, since its probes back off.
-- No run had a beacon, distant replicas, twins, or a flood of calls during a wait.
+- No run here had a beacon, distant replicas, twins, or a flood of calls during a wait. [Later ones](stealing-recalls.md) did.

@@ -714,3 +714,6 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3340](bug-3340-wrong-ends-refill-a-bucket.md): votes for wrong ends refill an empty bucket.
 - [3360](bug-3360-a-refused-vote-kept-out-the-true-one.md): a vote that the ledger refused kept out the seat's true one, so an honest seat could be outvoted.
 - [3420](bug-3420-a-fast-clock-was-an-outage.md): a leader with a fast clock called every block an outage, so nothing was settled.
+- [3400](bug-3400-a-recall-blamed-the-sound-twin.md): a recall blamed the twin that worked, and handed the other the round that counted.
+- [3401](bug-3401-a-queue-stopped-the-spare-calls.md): a queue that the probes allow made every spare call fail.
+- [3402](bug-3402-spare-calls-waited-for-names.md): every spare call waited for the name server.
