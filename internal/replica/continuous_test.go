@@ -78,7 +78,7 @@ func newStream(t *testing.T, changes ...func(*chain.Constants)) *stream {
 	g.Start, g.Program = start.Root(), program
 
 	d := &duel{cluster: newCluster(t, g, certify(t, g, 5)), start: start}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(cancel)
 	d.ctx, d.net = ctx, simulated(d.network)
 	for _, m := range d.members {

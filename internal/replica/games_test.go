@@ -40,7 +40,7 @@ func TestATallyFollowsTheTrueEndsThroughThePendingEpochs(t *testing.T) {
 
 func TestAForecastNamesTheSeatThatHoldsOutAndIsRightWithOrWithoutIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newDefaultStream(t)
+		s := newStream(t)
 		s.connect(streamSeats)
 		ledger := s.dial(s.followers[0])
 		foretell := func(awaited ...string) {

@@ -66,7 +66,7 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 	needs.Time(t)
 	for name, behind := range map[string]bool{"the first record": false, "its one replica is behind": true} {
 		simulateCase(t, name, func(t *testing.T) {
-			s := newDefaultStream(t, func(c *chain.Constants) { c.RecordEpochs = 44 })
+			s := newStream(t, func(c *chain.Constants) { c.RecordEpochs = 20 })
 			s.validatorOf(1, "liars", cache.Dir(t.TempDir()))
 			reached, base, state := s.members, uint64(0), s.start
 			if behind {
