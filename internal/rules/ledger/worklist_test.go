@@ -23,6 +23,9 @@ func (w *world) compareList(entries []chain.Entry) {
 		w.t.Fatalf("the list %+v is read back as %+v: %v", list, x.List, r.Done())
 	}
 	for _, e := range entries {
+		if tally, ok := e.Move.(chain.Tally); ok && x.Votes != nil {
+			w.compareVote(x.Votes, tally)
+		}
 		if !e.Move.Kind().Game() || e.Move.Kind().Amending() {
 			continue
 		}
@@ -88,5 +91,22 @@ func TestTheLeaderMayWithholdATickButNotForceOne(t *testing.T) {
 	b.Tick = true
 	if w.Apply(b) == nil {
 		t.Fatal("a full block that says that it is a tick was applied")
+	}
+}
+
+// compareVote fails if a vote that does not fit the ledger could fill the slot of one that does (bug 3360).
+func (w *world) compareVote(votes *worklist.Votes, m chain.Tally) {
+	w.t.Helper()
+	checked := false
+	for seat := range votes.Voters {
+		checked = checked || votes.Wants(worklist.Slot(seat), m.Vote) && votes.KindOf(m.Vote) != worklist.UncheckedVote
+	}
+	if !checked {
+		return
+	}
+	d := w.Draft(0)
+	reason := d.Lead(m)
+	if d.BuildAndUndo(); reason == chain.Early || reason == chain.Late || reason == chain.BadProof {
+		w.t.Fatalf("the ledger says %v to a vote that the work list has checked: %+v", reason, m.Vote)
 	}
 }
