@@ -14,7 +14,7 @@ from users import begin, spawn
 WINDOW = 170  # The check's budgets then leave votes their whole grace.
 DEEDS = 'put take give take_twice overreach rob mint forge spin regret'.split()  # see testdata/bank.c
 ALLOWANCE = 32_000
-THEFT = dict(members=LIARS, claims=3, lies=3, epochs=3, lie_at='last', lie_kind='steal', cores=1)
+THEFT = dict(members=LIARS, claims=1, lies=1, lie_at='last', lie_kind='steal', cores=1)
 
 
 class Default(episodes.Episode):
@@ -170,7 +170,7 @@ class BrokenSeats(Banking):
         self.cut_the_power(self.c.replicas)
         self.for_blocks(10)
         self.stretch('without the dead')
-        self.set_on(THEFT | dict(at='6s', lie_at='last,failed_call,withdrawal', tactics='endorse,build_on_false'))
+        self.set_on(THEFT | dict(at='6s', claims=3, lies=3, epochs=3, lie_at='last,failed_call,withdrawal', tactics='endorse,build_on_false'))
         until(lambda: self.liars.poll() is not None, 240)
         self.hear_the_liars()
 
@@ -216,5 +216,27 @@ class OldImages(Default, episodes.Undone):
             node.start()
 
 
+class OldWitnesses(OldImages):
+    """The control: the witnesses are put back too, which the runbook forbids, and the theft must then be settled."""
+
+    @property
+    def imaged(self): return self.witnesses + self.c.replicas
+
+    def put_back_images(self, told):
+        for node in self.witnesses:
+            node.stop()
+        super().put_back_images(told)
+
+    def lose_blocks(self, how, kept, restore):
+        self.pay_for(20)
+        for node in self.c.replicas:
+            node.stop()
+        time.sleep(1)
+        self.users.status = self.users.status | dict(height=kept)
+        restore()
+
+    def drain(self): self.users.sending = False
+
+
 if __name__ == '__main__':
-    episodes.main(dict(bad_day=BadDay, broken_seats=BrokenSeats, old_images=OldImages))
+    episodes.main(dict(bad_day=BadDay, broken_seats=BrokenSeats, old_images=OldImages, old_witnesses=OldWitnesses))

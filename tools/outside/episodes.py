@@ -27,6 +27,11 @@ class Episode(Spells):
         self.fund()
         u.repeat('reading', 0.5, u.see_settled)
         self.story()
+        self.drain()
+        end(self.c, u)
+
+    def drain(self):
+        u = self.users
         u.sending = False
         sent = until(lambda: not any(t.is_alive() for t in u.senders), 60)
         self.send(u.people[0], 'withdraw', u.people[0].address, 100)
@@ -34,7 +39,6 @@ class Episode(Spells):
         self.audit()
         for number in range(1, u.status['open_epoch']):
             u.ask('Ledger/Epoch', {'number': number})
-        end(self.c, u)
 
     def fund(self): self.users.fund()
 
@@ -152,17 +156,20 @@ class Undone(Episode):
         self.pay_for(10)
         self.lose_blocks('images' + ', untold' * (not told), self.take_images(), lambda: self.put_back_images(told))
 
+    @property
+    def imaged(self): return self.c.replicas
+
     def take_images(self):
         """Returns a height that they have."""
         kept = self.users.height
-        with self.fault('power', self.c.replicas):
-            for node in self.c.replicas:
+        with self.fault('power', self.imaged):
+            for node in self.imaged:
                 sh(f'cp -a {node.data} ram/{node.name}.image')
         self.mend()
         return kept
 
     def put_back_images(self, told):
-        for node in self.c.replicas:
+        for node in self.imaged:
             sh(f'rm -r {node.data} && mv ram/{node.name}.image {node.data}')
             node.settings['restored'] = told
             node.start()

@@ -5,7 +5,7 @@ import collections, json, math, statistics
 import judge_episodes, receipts
 from judge import add, answer, event
 from judge_episodes import Episode, Undone, receipt, words
-from rules import Steps
+from rules import Rules, Steps
 
 USUAL_BLOCKS, MOST_BLOCKS = 1, 5  # from the saving to the payout. A vote is in by the fourth tick, and the pages follow.
 RESUMES_S = 20  # from the return of the power
@@ -13,13 +13,15 @@ ELECTION_S = 6  # from the loss of a leader until a later withdrawal is paid: 4 
 FAILURES = dict(overreach='over_limit', mint='overdraft', forge='fault', spin='out_of_fuel', regret='invalid')  # see testdata/bank.c
 
 
+def report_of(played): return json.loads(played['liars'] if played['liars'].startswith('{') else '{}')
+
+
 class Default(Episode):
     def default_chain(self):
         k = self.constants
         self.must('P0 the chain has edition 5, votes and the kernel', k['rules'] == 5 and k['vote_ticks'] == 30 and k['block_fuel'], k)
         for e in self.events['played']:
-            liars = json.loads(e['liars'] if e['liars'].startswith('{') else '{}')
-            self.must('P1 P201 the liars win nothing', liars and not liars.get('won'), e)
+            self.must('P1 P201 the liars win nothing', report_of(e).get('won') is False, e)
 
     def early(self, first, last): return [e for e in self.epochs.values() if first < e['confirmed'] <= last and e['confirmed'] - e['closed'] < self.constants['window']]
 
@@ -202,7 +204,7 @@ class OldImages(Default, Undone):
             self.must('P211 a ledger that lacks a witnessed block settles nothing for a whole window', not hasty, e, hasty[:1])
             firm = [c['got']['witnessing']['firm'] for c in self.calls['Ledger/Status'] if self.is_waiting(c)]
             self.must('P211 and its status says that it was restored, though nobody told it', firm and all(firm), e)
-        first = json.loads(self.events['played'][0]['liars'] or '{}').get('epoch', math.inf) if self.events['played'] else math.inf
+        first = min((report_of(e).get('epoch', math.inf) for e in self.events['played']), default=math.inf)
         self.must('P0 twelve seats had voted for the theft before the twins came back', any(sum(s['voted_epoch'] >= first for s in c['got']['seats']) == 12 for c in self.calls['Ledger/Seats']))
         self.must('P0 the honest seat had no veto in the images, and had one when they were put back', [bool(e['tokens']) for e in self.events['veto']] == [False, True])
 
@@ -218,5 +220,13 @@ class OldImages(Default, Undone):
             ('was restored', answer('Ledger/Status', self.is_waiting), lambda c: c['got']['witnessing'].update(firm=False))]
 
 
+class OldWitnesses(Rules):
+    def __init__(self, lines):
+        super().__init__(lines)
+        self.must('P0 with the witnesses put back too, the same theft is settled', any(report_of(e).get('won') for e in self.events['played']), self.events['played'])
+
+    def planted(self): return [('is settled', event('played'), lambda e: e.update(liars=''))]
+
+
 if __name__ == '__main__':
-    judge_episodes.main(dict(bad_day=BadDay, broken_seats=BrokenSeats, old_images=OldImages))
+    judge_episodes.main(dict(bad_day=BadDay, broken_seats=BrokenSeats, old_images=OldImages, old_witnesses=OldWitnesses))
