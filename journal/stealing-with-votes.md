@@ -9,6 +9,7 @@ One way to outvote an honest seat was found, and mended. It was in how votes tra
 - **[Bug 3340](bugs/bug-3340-wrong-ends-refill-a-bucket.md),** which a drill had found, was mended too. A seat that miscomputes could delay users again and again.
 
 Bugs 3180, 3203 and 3360 all lie between the validator and the ledger, where `proofs/votes` has one assumption and no model. The next search should begin there.
+The ledger's tests now also check that each vote which the work list calls checked fits the ledger.
 
 ## A siege of the real ledger
 
@@ -52,11 +53,12 @@ Each ran once, with blocks of 0.2 to 0.3 s on three cores of a crowded machine, 
 | The same with `--kernel`, and the validator frozen for 16 s, which is nearly all of its 60 ticks, just after the switch. | No lie was confirmed, and all 3,000 were settled. It kept about 60 of 92 tokens. Providers stopped buying, for lack of `approved_guests`, which the runbook had left out. |
 | All five replicas get old disks back, which undoes a witnessed rekey and five closes. The validator is shut out until its owner repeats that. Liars vote for a theft meanwhile. | The witnesses made the wait firm. No lie was confirmed, and the liars were emptied in that one window. Fast exits and the feed were right afterwards. |
 | Seven liars vote for thefts in three epochs. The validator is wiped and then censored, the leader is killed every 6 s, and a fifth of the withdrawals are sold. | Every promise held. |
+| The only honest seat hands over in mid-dispute, to a new seat with twins, by `safe-to-stop --successor`. The old validator is then frozen, and each twin in turn. | No lie was confirmed, and the new seat's bucket was full at each look. In an earlier run the successor never got its seat, and `safe-to-stop` rightly refused. |
 | `outvote-small` and `votes-small`, with three slots. | Every promise held. |
 
 ## The designs' attacks
 
-All that the design and its two reviews list had a test or a planted error, but for these.
+Each attack in the design and its two reviews was matched to a test or a planted error, mostly by the test's name. These had none.
 
 | attack | now |
 |---|---|
@@ -73,4 +75,4 @@ All that the design and its two reviews list had a test or a planted error, but 
 - **The extra block after an election** is no tick, so it charges nobody and ends no game.
 - **A vote's later epochs** name no start, so the validator's histories must form a chain. It drops any state whose start is not the end before it.
 
-**Not tried:** 200 seats; a whole hand-over, twins or debts on real processes; bug 3360 on real processes; a validator short of processor time in the largest dispute.
+**Not tried:** 200 seats; debts on real processes; bug 3360 on real processes; a validator short of processor time in the largest dispute.
