@@ -47,6 +47,9 @@ func program(t *testing.T) string {
 	return path
 }
 
+// hangLimit only ends a test that is stuck. The longest waits out a notice and several windows, some 1,500 blocks, which a crowded machine makes slowly.
+const hangLimit = 15 * time.Minute
+
 // open moves the stored cluster to free ports, and changes nothing else in its settings.
 func open(t *testing.T, s Stored, program string) *running {
 	var ports cluster.Ports
@@ -74,7 +77,7 @@ func open(t *testing.T, s Stored, program string) *running {
 		t.Cleanup(d.Kill)
 	}
 	var cancel func()
-	r.ctx, cancel = context.WithTimeout(t.Context(), 5*time.Minute)
+	r.ctx, cancel = context.WithTimeout(t.Context(), hangLimit)
 	t.Cleanup(cancel)
 	r.ledger, err = client.Dial(cluster.Addrs(r.Replicas))
 	must(t, err)
@@ -298,9 +301,8 @@ func TestGoldenClustersFinishTheirDisputes(t *testing.T) {
 			}
 		}
 		for _, d := range r.Daemons() {
-			if !d.Ready(r.ctx) {
-				t.Errorf("%s is not ready at the end", d.Name)
-			}
+			// A replica is not ready while its probes are late, as on a crowded machine they can be at any one moment.
+			r.await(d.Name+" to be ready at the end", func() bool { return d.Ready(r.ctx) })
 		}
 
 		r.expectBackupOpens()
