@@ -1,7 +1,7 @@
 // Package app is an application's interface to Kestrel's kernel, as kestrel.h is for C. docs/applications.md is the guide.
 //
 // Each call runs the function main, and is accepted if that returns. `kestrel app build` leaves Go's runtime out, so a
-// program cannot allocate, and has no maps, interfaces, function values, goroutines, floats or init functions.
+// program cannot allocate, and has no maps, interfaces, goroutines, floats or init functions.
 // A panic is a fault, which undoes the call. This package works only in such a build.
 package app
 

@@ -10,17 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
 
 	"github.com/kestrel-bridge/kestrel/guest/app"
 	"github.com/kestrel-bridge/kestrel/guest/appfile"
 )
 
 const goModule = "github.com/kestrel-bridge/kestrel"
-
-// The linker joins all texts into one symbol, so only the compiler's listing has their lengths.
-var listedText = regexp.MustCompile(`(?m)^go:string\..* SRODATA .*size=(\d+)`)
 
 // BuildGo makes an image of the files of a package main, which uses package app.
 func BuildGo(ctx context.Context, sources []string, diagnostics io.Writer) (image appfile.Image, _ error) {
@@ -33,8 +28,12 @@ func BuildGo(ctx context.Context, sources []string, diagnostics io.Writer) (imag
 			return nil, err
 		}
 		build := func(flags string, output io.Writer) error {
-			cmd := exec.CommandContext(ctx, "go", "build", "-o", "app.elf", "-trimpath", "-buildvcs=false",
-				"-gcflags=all=-d=compressinstructions=0", "-asmflags=all=-d=compressinstructions=0", "-gcflags=./...=-d=compressinstructions=0 "+flags)
+			const uncompressed = "-d=compressinstructions=0"
+			args := []string{"build", "-o", "app.elf", "-trimpath", "-buildvcs=false", "-gcflags=all=" + uncompressed, "-asmflags=all=" + uncompressed}
+			for _, packages := range []string{"./...", "math/bits", "slices", "cmp"} {
+				args = append(args, "-gcflags="+packages+"="+uncompressed+" "+flags)
+			}
+			cmd := exec.CommandContext(ctx, "go", args...)
 			cmd.Dir = dir
 			cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "GORISCV64=rva20u64", "CGO_ENABLED=0", "GOEXPERIMENT=", "GOWORK=off", "GOFLAGS=")
 			return runCompiler(cmd, output)
@@ -50,16 +49,11 @@ func BuildGo(ctx context.Context, sources []string, diagnostics io.Writer) (imag
 	if err != nil {
 		return image, err
 	}
-	var longestText uint64
-	for _, match := range listedText.FindAllSubmatch(listing.Bytes(), -1) {
-		size, _ := strconv.ParseUint(string(match[1]), 10, 32) // It has only digits, and one that is too large is refused later.
-		longestText = max(longestText, size)
-	}
 	f, err := elf.NewFile(bytes.NewReader(linked))
 	if err != nil {
 		return image, err
 	}
-	return extractGo(f, longestText)
+	return extractGo(f, parseListing(listing.String()))
 }
 
 func writeGoModule(dir string, sources []string) error {
