@@ -36,16 +36,22 @@ func followGuide(t *testing.T, name string) {
 	}
 	repository, err := filepath.Abs("../..")
 	must(t, err)
-	program, err := os.Executable()
-	must(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	term := &terminal{t: t, ctx: ctx, dir: t.TempDir()}
-	must(t, os.Symlink(program, filepath.Join(term.dir, "kestrel")))
-	term.env = append(os.Environ(), "PATH="+term.dir+":"+os.Getenv("PATH"), "XDG_STATE_HOME="+term.dir, "REPO="+repository)
+	term := withKestrelInstalled(t)
+	term.env = append(term.env, "REPO="+repository)
 	if got := term.run(script); got != strings.TrimSpace(want) {
 		t.Fatalf("the guide prints\n%s\nbut says\n%s", got, want)
 	}
+}
+
+func withKestrelInstalled(t *testing.T) *terminal {
+	program, err := os.Executable()
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	term := &terminal{t: t, ctx: ctx, dir: t.TempDir()}
+	must(t, os.Symlink(program, filepath.Join(term.dir, "kestrel")))
+	term.env = append(os.Environ(), "PATH="+term.dir+":"+os.Getenv("PATH"), "XDG_STATE_HOME="+term.dir)
+	return term
 }
 
 // The ports lie below those that the system hands out. If one is taken, the devnet ends at once, and others are tried.

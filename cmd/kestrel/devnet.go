@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -44,7 +45,7 @@ func (c *devnetCmd) Run(ctx context.Context, typed *kong.Context) (err error) {
 		return err
 	}
 	defer func() { err = cmp.Or(err, devnet.Stop()) }() // After a failed start, how the others stopped would only bury its cause.
-	if err := devnet.Start(ctx, devnet.Daemons()); errors.Is(err, syscall.EADDRINUSE) {
+	if err := startDevnetDaemons(ctx, devnet); errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%w; stop whatever holds that port, or make a devnet with another --port and --dir", err)
 	} else if err != nil {
 		return err
@@ -60,6 +61,32 @@ func (c *devnetCmd) Run(ctx context.Context, typed *kong.Context) (err error) {
 			fmt.Fprintln(os.Stderr, crash)
 		}
 	}
+}
+
+// startDevnetDaemons waits until each is ready. But a provider never is under terms that it has not approved, so on an amended chain it gets only a while.
+func startDevnetDaemons(ctx context.Context, devnet *cluster.Cluster) error {
+	if err := devnet.Start(ctx, slices.Concat(devnet.Replicas, devnet.Validators, devnet.Watchers, devnet.Witnesses)); err != nil {
+		return err
+	}
+	ledger, err := client.Dial(cluster.Addrs(devnet.Replicas))
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	status, err := ledger.Status(ctx)
+	if err != nil {
+		return err
+	} else if status.Amendments.GetSerial() == 0 {
+		return devnet.Start(ctx, devnet.Providers)
+	}
+	unapproved := errors.New("after an amendment, its config.toml needs the approved_guests and approved_constants that its log names")
+	awhile, cancel := context.WithTimeoutCause(ctx, 10*time.Second, unapproved)
+	defer cancel()
+	if err = devnet.Start(awhile, devnet.Providers); errors.Is(err, unapproved) {
+		fmt.Fprintf(os.Stderr, "Fast exits will fail, since %v.\n\n", err)
+		return nil
+	}
+	return err
 }
 
 func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -33,6 +34,21 @@ func TestADevnetSeatsNoSilentAttackersUnlessAsked(t *testing.T) { // bug 1800
 			t.Errorf("devnet %s has %s, and should have %s", flags, got, want)
 		}
 	}
+}
+
+// Its provider buys nothing under constants that it has not approved, and so is never ready.
+func TestAnAmendedDevnetStartsAgain(t *testing.T) { // bug 3463
+	needs.Time(t)
+	t.Parallel()
+	withKestrelInstalled(t).run(fmt.Sprintf(inAnotherTerminal, "kestrel devnet --dir devnet$port --set unbond_blocks=110")+`
+		kestrel amend propose a.json --set reserved_withdrawals=7
+		kestrel amend sign a.json --key devnet$port/authority.key
+		kestrel amend announce a.json --wait
+		kestrel withdraw 1 --wait
+		kill $devnet; wait
+		timeout 60 kestrel devnet --dir devnet$port >again.out 2>&1 & devnet=$!
+		while kill -0 $devnet && ! grep -qs export again.out; do sleep 0.1; done
+		cat again.out`, "approved_constants", "The devnet is up")
 }
 
 func TestParamsKeepsAZeroThatWasTyped(t *testing.T) { // bug 1800
