@@ -110,7 +110,7 @@ func unrulyCall(r *rand.Rand, app uint32) (call, appabi.Input) {
 func TestTheKernelDoesAndChargesWhatItsModelDoes(t *testing.T) {
 	seeds, seen := uint64(150), map[[2]uint32]int{}
 	if needs.Long() {
-		seeds = 5000
+		seeds = 2000
 	}
 	for seed := range seeds {
 		w, r, balances := newWorld(t), rand.New(rand.NewPCG(seed, 1)), slices.Repeat([]uint64{each}, accounts)

@@ -21,7 +21,7 @@ Go's linker always adds 1.5 MB of runtime, and cannot put data where an applicat
 TinyGo was not to be had. So `app build` links as usual, and then copies out what `main` can reach, correcting each address. That is simple on this processor, where code names an address only by `jal` or by `auipc`.
 
 - A system call is an empty Go function that the build replaces. An assembly function would have passed its arguments on the stack, at 128 fuel each.
-- The linker joins all texts into one symbol. We first took the longest from the compiler's listing, and copied that much for each. That was [wrong](attacking-the-kernel.md#gos-extractor), so the listing now says what each address names.
+- The linker joins all texts into one symbol. We first took the longest from the compiler's listing, and copied that much for each. That was [wrong](attacking-the-tuned-kernel.md#gos-extractor), so the listing now says what each address names.
 - Every panic and the growth of the stack become a trap. `g` points at zeros, so no function finds its stack full.
 - Data that may hold a pointer is refused, and so is an `init` function, which would otherwise be dropped in silence as C's constructors were.
 - We first refused a generic function's dictionary, and with it our own `State[T]`. We then put it at address 0, since we took it that few functions read one. `slices.Sort` does, so it is now copied.
