@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -122,10 +123,13 @@ const mostRecordEpochs = 4096
 
 // withRecordEpochs raises record_epochs until the constants are valid, if that is enough.
 func withRecordEpochs(c chain.Constants) chain.Constants {
-	for more := c; more.RecordEpochs <= mostRecordEpochs; more.RecordEpochs++ {
-		if more.Validate() == nil {
-			return more
-		}
+	validWith := func(epochs int) bool {
+		more := c
+		more.RecordEpochs = uint64(epochs)
+		return more.Validate() == nil
+	}
+	if c.Validate() != nil && validWith(mostRecordEpochs) {
+		raise(&c.RecordEpochs, uint64(sort.Search(mostRecordEpochs, validWith)))
 	}
 	return c
 }

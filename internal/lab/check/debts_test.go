@@ -114,6 +114,32 @@ func TestTheModelAndTheLedgerKeepTheSameDebts(t *testing.T) {
 	seen.want(t, 1)
 }
 
+// The budgets fill each window, so it is too short for votes.
+func TestEveryTightChainHasTheRepairThatThePageGives(t *testing.T) { // bug 3380
+	tried := 0
+	for _, window := range []uint64{16, 30, 60, 300} {
+		for _, pipeline := range []uint64{0, 4, 10, window} {
+			for _, closeBlocks := range []uint64{1, 2, 10} {
+				old := chain.ReferenceContinuousOf(fourthEdition)
+				old.Window, old.DormantTicks, old.LapseTicks, old.PipelineTicks, old.CloseBlocks = window, window, 4*window, pipeline, closeBlocks
+				old.CensorshipBudget, old.AbsenceBudget, old.RecordEpochs = 0, window-old.TicksPerMove*old.PathMoves()-1, 1
+				if old = withRecordEpochs(old); old.Validate() != nil {
+					continue // Too many epochs could be pending.
+				}
+				tried++
+				next := old
+				next.Rules = fifthEdition
+				if next = next.WithWindowForVotes(); next.MayFollow(old) != nil || next != withWindowForVotes(old, fifthEdition) {
+					t.Errorf("%+v gets %+v (%v), and the page gives %+v", old, next, next.MayFollow(old), withWindowForVotes(old, fifthEdition))
+				}
+			}
+		}
+	}
+	if tried < 30 {
+		t.Errorf("only %d chains were valid", tried)
+	}
+}
+
 // The seeds give chains that owe, pay and write off.
 func TestTheModelFindsPlantedErrorsInDebts(t *testing.T) {
 	var chains []*voters
