@@ -31,43 +31,60 @@ type imageSearch struct {
 
 func TestNoMixOfFaultsLosesAWitnessedBlockWithoutAWholeWait(t *testing.T) {
 	needs.Time(t)
-	for seed := range uint64(24) {
+	for seed := range uint64(12) {
 		simulateCase(t, fmt.Sprint(seed), func(t *testing.T) {
 			s := &imageSearch{witnessedStream: newWitnessedStream(t), random: rand.New(rand.NewPCG(seed, 0)), down: map[*testWitness]bool{}}
 			s.ctx = t.Context()
 			s.run(3)
-			s.takeImage()
-			for range 30 {
-				s.fault()
-				time.Sleep([]time.Duration{0, time.Second, 3 * time.Second, 7 * time.Second}[s.random.IntN(4)])
-				s.check()
+			for range 6 {
+				s.episode()
 			}
 			t.Logf("%d checks found the ledger waiting for a witnessed block that it had lost", s.losses)
 		})
 	}
 }
 
-func (s *imageSearch) fault() {
-	w := s.witnesses[s.random.IntN(len(s.witnesses))]
-	faults := []struct {
-		name string
-		do   func()
-	}{
-		{"an image is taken", s.takeImage},
-		{"the power is cut", func() { s.cutPower(s.members...); s.restartAll() }},
-		{"all five are put back", func() { s.putBackSome(5) }},
-		{"three are put back, and two emptied", func() { s.putBackSome(3) }},
-		{w.Name + " stops or starts", func() { s.toggle(w) }},
-		{w.Name + " stops or starts", func() { s.toggle(w) }},
-		{w.Name + " is emptied", func() { s.replaceDisk(w, false) }},
-		{"the leader is cut off", s.changeLeader},
-		{"a window passes", func() { time.Sleep((votingWindow + 3) * time.Duration(s.genesis.Constants.BlockTime)) }},
-		{"all witnesses start", s.startAllWitnesses},
-		{"the list changes, or " + w.Name + " is reseeded", func() { s.changeList(w) }},
+// episode aims at a restore of which few witnesses know. Faults that are drawn evenly keep the ledger in a firm wait, where nothing can go wrong.
+func (s *imageSearch) episode() {
+	if s.oneIn(4) {
+		s.changeList()
 	}
-	f := faults[s.random.IntN(len(faults))]
-	s.t.Log("fault:", f.name)
-	f.do()
+	if s.oneIn(2) {
+		s.stopWitness(s.anyWitness())
+	}
+	s.takeImage()
+	if s.oneIn(4) {
+		s.changeList()
+	}
+	s.pass(3)
+	for range 1 + s.random.IntN(2) {
+		s.cutPower(s.members...)
+		s.harmWitnesses()
+		if !s.oneIn(4) {
+			s.putBack()
+		}
+		s.restartAll()
+		s.blocks(s.dial(), s.status().Height+1) // Until its first block, the ledger is as the image had it.
+		if s.oneIn(3) {
+			s.changeLeader()
+		}
+		s.pass(3)
+	}
+	s.mendWitnesses()
+	if s.pass(2); s.status().Witnessing.WaitTicks > 0 && !s.oneIn(5) {
+		s.pass(votingWindow + 3)
+	}
+}
+
+func (s *imageSearch) oneIn(n int) bool { return s.random.IntN(n) == 0 }
+
+func (s *imageSearch) anyWitness() *testWitness {
+	return s.witnesses[len(s.witnesses)-1-s.random.IntN(3)]
+}
+
+func (s *imageSearch) pass(blocks time.Duration) {
+	time.Sleep(blocks * time.Duration(s.genesis.Constants.BlockTime))
+	s.check()
 }
 
 func (s *imageSearch) takeImage() {
@@ -78,10 +95,12 @@ func (s *imageSearch) takeImage() {
 	s.images = append(s.images, disks)
 }
 
-// putBackSome keeps the present disks as an image, so that a later restore may go forward.
-func (s *imageSearch) putBackSome(count int) {
-	image := s.images[s.random.IntN(len(s.images))]
-	s.cutPower(s.members...)
+// putBack restores all five, or three beside two empty disks. It keeps the present disks, so that a later restore may go forward.
+func (s *imageSearch) putBack() {
+	image, count := s.images[len(s.images)-1], 3+2*s.random.IntN(2)
+	if s.oneIn(3) {
+		image = s.images[s.random.IntN(len(s.images))]
+	}
 	s.takeImage()
 	for i, m := range s.members {
 		if m.disk = vfs.NewCrashableMem(); i < count {
@@ -89,34 +108,50 @@ func (s *imageSearch) putBackSome(count int) {
 		}
 	}
 	s.restored = true
-	s.restartAll()
-	s.blocks(s.dial(), s.status().Height+1) // Until its first block, the ledger is as the image had it.
 }
 
-func (s *imageSearch) toggle(w *testWitness) {
-	if s.down[w] = !s.down[w]; s.down[w] {
-		w.stop()
-	} else {
+func (s *imageSearch) stopWitness(w *testWitness) {
+	w.stop()
+	s.down[w] = true
+}
+
+func (s *imageSearch) startWitness(w *testWitness) {
+	if s.down[w] {
 		s.startWitnesses(w)
 	}
+	s.down[w] = false
 }
 
-func (s *imageSearch) startAllWitnesses() {
+// harmWitnesses leaves each down, empty or as it was. One that is down already has missed the newest blocks, and mostly comes back.
+func (s *imageSearch) harmWitnesses() {
 	for _, w := range s.witnesses {
-		if s.down[w] {
-			s.toggle(w)
+		switch {
+		case s.down[w] && !s.oneIn(4), s.oneIn(4):
+			s.startWitness(w)
+		case s.oneIn(2):
+			s.stopWitness(w)
+		default:
+			s.stopWitness(w)
+			w.disk = vfs.NewCrashableMem()
+			s.startWitness(w)
 		}
 	}
 }
 
-func (s *imageSearch) replaceDisk(w *testWitness, reseed bool) {
-	w.stop()
-	w.disk, s.down[w] = vfs.NewCrashableMem(), false
-	if reseed {
-		s.restored = true
-		must(s.t, witness.Reseed(w.disk, "/data", s.genesis.ID(), w.Key, s.list.Signed()))
+// mendWitnesses starts them all, and reseeds two if that has not helped.
+func (s *imageSearch) mendWitnesses() {
+	for _, w := range s.witnesses {
+		s.startWitness(w)
 	}
-	s.startWitnesses(w)
+	if s.pass(3); s.status().Witnessing.Witnessed > 0 {
+		return
+	}
+	for _, w := range s.witnesses[len(s.witnesses)-2:] {
+		s.stopWitness(w)
+		w.disk, s.restored = vfs.NewCrashableMem(), true
+		must(s.t, witness.Reseed(w.disk, "/data", s.genesis.ID(), w.Key, s.list.Signed()))
+		s.startWitness(w)
+	}
 }
 
 // changeLeader leaves the old one its line to the witnesses.
@@ -132,11 +167,9 @@ func (s *imageSearch) changeLeader() {
 }
 
 // changeList signs a list only once the last is in force, as kestrel witnesses name does.
-func (s *imageSearch) changeList(w *testWitness) {
+func (s *imageSearch) changeList() {
 	if now, n := s.status().Witnessing, len(s.witnesses); now.List == s.list.Serial && !now.Changing {
 		s.name(n-1, n, n+1)
-	} else {
-		s.replaceDisk(w, true)
 	}
 }
 
