@@ -17,10 +17,8 @@ var ErrNoWitnesses = errors.New("this chain has no witnesses")
 // of the replicas then cannot undo those unnoticed. If a restore undoes that block first, the error is ErrUndone or ErrRestored.
 func (c *Client) AwaitWitnessed(ctx context.Context, seen *api.StatusResponse) error {
 	const pause = 250 * time.Millisecond
-	for now := seen; now.Witnessing.GetWitnessed() < seen.Height; {
-		if now.Witnessing.GetList() == 0 {
-			return ErrNoWitnesses
-		}
+	now := seen
+	for now.Witnessing.GetList() > 0 && now.Witnessing.Witnessed < seen.Height {
 		wait.For(ctx, pause)
 		next, err := c.Status(ctx)
 		if err != nil {
@@ -28,6 +26,9 @@ func (c *Client) AwaitWitnessed(ctx context.Context, seen *api.StatusResponse) e
 		}
 		now = next
 	}
-	_, err := c.History(ctx, seen.Cursor) // Another history has blocks of the same heights.
-	return err
+	// Another history has blocks of the same heights, and may be from before the first list.
+	if _, err := c.History(ctx, seen.Cursor); err != nil || now.Witnessing.GetList() > 0 {
+		return err
+	}
+	return ErrNoWitnesses
 }

@@ -38,7 +38,7 @@ func TestChangesOfASeatWaitUntilTheyAreWitnessed(t *testing.T) {
 	term.run("$kestrel bond --key cluster/treasury.key --yes 2>&1", "Saved in block", "It is witnessed")
 	term.chain.Witnesses[0].Kill()
 	term.chain.Witnesses[1].Kill()
-	term.fail(rekey+" --timeout 3s", "Saved in block", "not yet witnessed", "witness1: it does not answer")
+	term.fail(rekey+" --timeout 3s", "Saved in block", "not yet witnessed", "could undo it: block", "witness1: it does not answer")
 	term.run("$kestrel status", "witness2: it does not answer")
 	term.run("curl -s ${KESTREL_REPLICAS%%,*}/metrics", "kestrel_ledger_unwitnessed_blocks", "kestrel_ledger_witnesses_astray 2")
 	must(t, term.chain.Witnesses[0].Start())

@@ -20,9 +20,7 @@ func (w *Wallet) reportWitnessed(ctx context.Context, receipt chain.Receipt) err
 		return nil // Every outage of such a chain costs a whole wait, in which the owner can repeat the move.
 	}
 	if err == nil {
-		_, err = ask(ctx, w, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, w.awaitWitnessed(ctx, status, receipt.ID)
-		})
+		err = w.awaitWitnessed(ctx, status, receipt.ID)
 	}
 	switch {
 	case errors.Is(err, client.ErrNoWitnesses):
@@ -39,6 +37,8 @@ func (w *Wallet) reportWitnessed(ctx context.Context, receipt chain.Receipt) err
 
 // awaitWitnessed first makes sure that the status is of a history that has the move.
 func (w *Wallet) awaitWitnessed(ctx context.Context, status *api.StatusResponse, id chain.MoveID) error {
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout) // It is seldom the replicas' fault if this runs out, so ask would mislead.
+	defer cancel()
 	switch found, err := w.Ledger.Move(ctx, id); {
 	case errors.Is(err, client.ErrPruned): // A rerun has just found it by its reference.
 	case err != nil:
