@@ -36,7 +36,7 @@ Frozen witnesses delayed no payout. Neither did 6,000 half-sent requests and 730
 
 **On the simulated cluster,** [a search](../internal/replica/witnesssearch_test.go) mixes restores, backward and forward, with witnesses that are down, emptied, reseeded or changed, and leaders that are cut off from all but the witnesses. It holds each history to the promise. Its 12 seeds pass, in 340 core-seconds.
 Its first version drew faults evenly. That passed too, but it missed a planted error in 6 seeds of 6, since the ledger was nearly always in a firm wait. It now aims each restore at a block of which few witnesses know.
-It catches refills without a quorum in 4 seeds of 6, and a read quorum of one in at least 3.
+It catches refills without a quorum, and a read quorum of one, each in 4 seeds of 6.
 
 **By reading,** the code follows each rule of the model, as the builder's entry amends them. Orders are bound to the chain and to a token, and answers to the chain and a challenge, so none can be replayed.
 A witness's key is an HMAC-SHA-256 of its name and the chain's id, under the authority's seed. That gives away nothing of the authority's key or of another witness's. It rests on the authority's record never giving a name twice.

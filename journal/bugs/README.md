@@ -717,3 +717,4 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3400](bug-3400-a-recall-blamed-the-sound-twin.md): a recall blamed the twin that worked, and handed the other the round that counted.
 - [3401](bug-3401-a-queue-stopped-the-spare-calls.md): a queue that the probes allow made every spare call fail.
 - [3402](bug-3402-spare-calls-waited-for-names.md): every spare call waited for the name server.
+- [3421](../attacking-witnesses.md#what-did-not-hold): a wait for the witnesses succeeded though images from before their list had undone its block.
