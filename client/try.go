@@ -32,13 +32,15 @@ func (w *Watcher) Try(ctx context.Context, id chain.ID, from chain.Account, call
 // UsualAllowance is for a call to an application of which no trial says more.
 const UsualAllowance = 2 * chain.UnitFuel
 
+// leastMargin pays for a store to one more cell of storage, and for some instructions around it.
+const leastMargin = 2048
+
 // AllowanceAfter is an allowance for a call that has been tried, on a chain with some constants. Other calls may come
-// first, so it adds a quarter, and then all that the last fee buys. Only the fee depends on it, so it is safe to raise.
+// first, so it adds a quarter, or 2,048 if that is more. It is safe to raise, but a block's fuel goes by allowances.
 func AllowanceAfter(trial *api.TryResponse, c chain.Constants) uint32 {
 	if outOfFuel, _ := api.Rejection(abi.OutOfFuel); trial.Rejection == outOfFuel {
 		return uint32(min(UsualAllowance, c.BlockSteps)) // No allowance is enough, so a high one would be wasted.
 	}
 	needed := min(trial.Allowance, c.BlockSteps) + abi.BasicAllowance
-	units := (needed + needed/4 + chain.UnitFuel - 1) / chain.UnitFuel
-	return uint32(min(units*chain.UnitFuel, c.BlockSteps))
+	return uint32(min(needed+max(needed/4, leastMargin), c.BlockSteps))
 }

@@ -32,6 +32,8 @@ export interface Outcome {
 
 const UNIT_FUEL = 1n << 14n;
 const BASIC_ALLOWANCE = 128n;
+/** It pays for a store to one more cell of storage, and for some instructions around it. */
+const LEAST_MARGIN = 2048n;
 /** For a call of which no trial says more. */
 const USUAL_ALLOWANCE = 2n * UNIT_FUEL;
 // A watcher may lie, and an application may be greedy. So a dry run alone can make a call cost only so much.
@@ -60,11 +62,11 @@ export function wordsOf(bytes: Uint8Array): bigint[] {
   return Array.from({ length: padded.length / 8 }, (_, i) => new DataView(padded.buffer).getBigUint64(8 * i, true));
 }
 
-/** An allowance for a call that has been tried. Other calls may come first, so it adds a quarter, and then all that the last fee buys. */
+/** An allowance for a call that has been tried. Other calls may come first, so it adds a quarter, or 2,048 if that is more. */
 export function allowanceAfter(trial: TryResponse, { blockSteps }: Constants): bigint {
   if (trial.rejection === 'out_of_fuel') return min(USUAL_ALLOWANCE, blockSteps); // No allowance is enough, so a high one would be wasted.
   const needed = min(trial.allowance, blockSteps) + BASIC_ALLOWANCE;
-  return min(((needed + needed / 4n + UNIT_FUEL - 1n) / UNIT_FUEL) * UNIT_FUEL, blockSteps);
+  return min(needed + (needed / 4n > LEAST_MARGIN ? needed / 4n : LEAST_MARGIN), blockSteps);
 }
 
 /** It is `client.apps`. */

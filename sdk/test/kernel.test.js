@@ -62,7 +62,8 @@ test('deploys the swap once, buys it room, and calls it within a limit', { timeo
     const tickets = await apps.deploy(key, 'tickets-1', readFileSync(new URL('../guest/samples/tickets.app', root)), { cells: 0n });
     const three = { app: tickets, data: dataOf(3n), limit: 6_00n };
     assert.equal((await apps.dryRun(key.address, { ...three, limit: 0n })).rejection, 'over_limit');
-    assert.ok((await apps.estimate(key.address, three)).allowance >= 16_384n);
+    const [{ allowance: least }, { allowance }] = [await apps.dryRun(key.address, three), await apps.estimate(key.address, three)];
+    assert.ok(allowance >= least + least / 4n && allowance < least + least / 2n, `${allowance} for ${least}`);
     const bought = await apps.call(key, 'three', three);
     assert.deepEqual([bought.verdict.accepted, wordsOf(bought.result), bought.report.events[0].words[1]], [true, [3n], 3n]);
     assert.equal((await apps.call(key, 'three', three)).id, bought.id);
