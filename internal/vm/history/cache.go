@@ -24,8 +24,9 @@ type stretchID struct {
 	number  int
 }
 
-// recentStretches take at most 68 MiB.
-const recentStretches = 1 << 10
+// recentStretches take at most 272 MiB. They outnumber the 3,184 lies that can be told at once, so
+// a path's last split and its proof find the stretch that the split before them replayed.
+const recentStretches = 1 << 12
 
 // NewCache returns a cache for replays on so many cores.
 func NewCache(cores int) *Cache {

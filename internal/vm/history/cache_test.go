@@ -52,6 +52,7 @@ func dispute(t testing.TB, e machine.Epoch, shared *Cache, epochs, proofs int) (
 func TestReplaysCostNoMemoryForEachPendingEpoch(t *testing.T) {
 	const more = 4
 	e, shared := scatterer(20, 400, 20), NewCache(validatorCores)
+	shared.recent.Resize(1 << 10)
 	first, _ := dispute(t, e, shared, 8, 256) // These fill the cache.
 	before := heapMiB()
 	later, _ := dispute(t, e, shared, more, 256)

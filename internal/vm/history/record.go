@@ -16,7 +16,7 @@ import (
 // The file has a record for each segment. A restart takes them up to the first whose checksum fails or whose
 // inputs are not this epoch's. The memory that they add up to must give the last one's seal, or all are dropped.
 // Change fileFormat whenever the same inputs would give other bytes.
-const fileFormat = "kestrel history 5"
+const fileFormat = "kestrel history 6"
 
 var (
 	errDamaged = errors.New("a record is damaged")
@@ -69,7 +69,7 @@ func appendRecord(b []byte, s *segment, inputs merkle.Hash) []byte {
 	w.U64(s.end.steps)
 	w.U32(uint32(s.end.read))
 	w.Bool(s.end.halted)
-	wire.WriteList(&w, s.spans, func(span merkle.Hash, w *wire.Writer) { w.B32(span) })
+	wire.WriteList(&w, s.spans, writeHash)
 	wire.WriteList(&w, s.words, func(word entry[trace.Word, uint64], w *wire.Writer) {
 		w.U32(uint32(word.key))
 		w.U64(word.value)
@@ -78,6 +78,7 @@ func appendRecord(b []byte, s *segment, inputs merkle.Hash) []byte {
 		w.U32(uint32(root.key))
 		w.B32(root.value)
 	})
+	wire.WriteList(&w, s.frameRoots, writeHash)
 	return w
 }
 
@@ -89,14 +90,19 @@ func parseRecord(b []byte) (*savedSegment, error) {
 		r.end.registers[i] = from.U64()
 	}
 	r.end.steps, r.end.read, r.end.halted = from.U64(), int(from.U32()), from.Bool()
-	r.spans = wire.ReadList(from, 32, func(from *wire.Reader) merkle.Hash { return from.B32() })
+	r.spans = wire.ReadList(from, 32, readHash)
 	r.words = wire.ReadList(from, 4+8, readWord)
 	r.roots = wire.ReadList(from, 4+32, readRoot)
+	r.frameRoots = wire.ReadList(from, 32, readHash)
 	if from.Done() != nil || len(r.spans) == 0 {
 		return nil, errDamaged
 	}
 	return r, nil
 }
+
+func writeHash(h merkle.Hash, w *wire.Writer) { w.B32(h) }
+
+func readHash(from *wire.Reader) merkle.Hash { return from.B32() }
 
 func readWord(from *wire.Reader) entry[trace.Word, uint64] {
 	w := entry[trace.Word, uint64]{trace.Word(from.U32()), from.U64()}

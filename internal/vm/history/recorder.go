@@ -24,6 +24,9 @@ type segment struct {
 	spans []merkle.Hash // of each stretch
 	words []entry[trace.Word, uint64]
 	roots []entry[machine.Node, merkle.Hash] // of tiles, in every tier
+
+	// If its last leg stores all over, this is the root of memory after each frame of that. A replay then hashes no tile.
+	frameRoots []merkle.Hash
 }
 
 type entry[K, V any] struct {
@@ -101,7 +104,7 @@ func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 			r.last = b.boundaries[i]
 			r.last.steps, r.last.read = steps+r.last.steps, max(read, r.last.read)
 			from, to := i*r.timeline.legStretches, min((i+1)*r.timeline.legStretches, len(b.spans))
-			end := uint32(to * r.timeline.stretchFrames())
+			end, rootsBefore := uint32(to*r.timeline.stretchFrames()), len(r.roots.entries)
 			for ; len(b.stores) > 0 && b.stores[0].Frame < end; b.stores = b.stores[1:] {
 				r.words.set(b.stores[0].Word, b.stores[0].Value)
 			}
@@ -115,7 +118,11 @@ func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 			if !r.checkpointDue(r.last.halted) {
 				continue
 			}
-			if !yield(&segment{end: r.last, spans: r.spans, words: r.words.entries, roots: r.roots.entries}) {
+			s := &segment{end: r.last, spans: r.spans, words: r.words.entries, roots: r.roots.entries}
+			if len(s.roots)-rootsBefore >= 2*r.timeline.gapRoots {
+				s.frameRoots = b.frameRoots[from*r.timeline.stretchFrames() : end]
+			}
+			if !yield(s) {
 				return
 			}
 			r.spans = r.spans[:0]

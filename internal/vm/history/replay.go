@@ -17,7 +17,7 @@ type replayer struct {
 	messages []merkle.Hash
 
 	lead   *machine.CPU        // It runs from a checkpoint to where seek stops, and then holds the memory as it is there.
-	stored [machine.Tiles]bool // These are false outside seek.
+	stored [machine.Tiles]bool // These are false outside advance.
 	nodes  machine.TileTree
 
 	cpu       *machine.CPU // It goes on from there.
@@ -47,12 +47,13 @@ func (r *replayer) rewind(checkpoint int, message func(uint32) merkle.Hash) {
 	}})
 }
 
-// seek moves the CPU and the tree to the start of a frame, which must be in the timeline,
-// or in the first idle stretch. However many stores lie on the way, it hashes each tile once.
-func (r *replayer) seek(frame int) {
-	checkpoint := r.checkpointBefore(frame / r.stretchFrames())
-	message := func(index uint32) merkle.Hash { return machine.Message(r.messages, index) }
-	r.rewind(checkpoint, message)
+func (r *replayer) message(index uint32) merkle.Hash { return machine.Message(r.messages, index) }
+
+// advance moves the lead to the start of a frame, which must be in the timeline, or in the first idle stretch.
+// It returns the checkpoint from which it ran, and leaves the tiles that it stored to in the climb.
+func (r *replayer) advance(frame int) (checkpoint int) {
+	checkpoint = r.checkpointBefore(frame / r.stretchFrames())
+	r.rewind(checkpoint, r.message)
 	r.registers = r.checkpoints[checkpoint].registers
 	c := &r.climb
 	c.height, c.changes = machine.TileHeight, c.changes[:0]
@@ -66,7 +67,15 @@ func (r *replayer) seek(frame int) {
 			}
 		}
 	}
+	for _, at := range c.changes {
+		r.stored[at.node-machine.Tiles] = false
+	}
+	return checkpoint
+}
 
+// seek moves the CPU and the tree to the start of a frame. However many stores lie on the way, it hashes each tile once.
+func (r *replayer) seek(frame int) {
+	checkpoint, c := r.advance(frame), &r.climb
 	read := func(name machine.Node, into *machine.Tile) {
 		if tile := r.lead.Tile(machine.TileID(name - machine.Tiles)); tile != nil && name >= machine.Tiles {
 			*into = *tile
@@ -74,16 +83,15 @@ func (r *replayer) seek(frame int) {
 			r.readTile(checkpoint, name, into)
 		}
 	}
-	r.cpu.Reset(machine.Start{Registers: r.registers, Message: message, Tile: func(id machine.TileID, into *machine.Tile) {
+	r.cpu.Reset(machine.Start{Registers: r.registers, Message: r.message, Tile: func(id machine.TileID, into *machine.Tile) {
 		read(machine.Tiles+machine.Node(id), into)
 	}})
 	r.tree.reset(read)
 	slices.SortFunc(c.changes, func(a, b change) int { return cmp.Compare(a.node, b.node) })
 	c.hashes = resize(c.hashes, len(c.changes))
 	for i, at := range c.changes {
-		id := machine.TileID(at.node - machine.Tiles)
-		r.nodes.Build(r.lead.Tile(id))
-		c.hashes[i], r.stored[id] = r.nodes[1], false
+		r.nodes.Build(r.lead.Tile(machine.TileID(at.node - machine.Tiles)))
+		c.hashes[i] = r.nodes[1]
 	}
 	r.tree.finish(c, nil)
 }
@@ -97,12 +105,19 @@ type replayed struct {
 
 func (r *replayer) stretch(number int) *replayed {
 	frames := r.stretchFrames()
-	r.seek(number * frames)
-	r.run(frames)
-	s := &replayed{streamed: r.Streamed, effects: slices.Clone(r.tape.Frames), seals: make([]merkle.Hash, frames)}
-	r.tree.store(&r.climb, r.tape.Stores)
-	r.tree.finish(&r.climb, s.seals)
-	copy(s.seals, r.hasher.seals(r.tape.Registers, s.seals))
+	roots := r.frameRoots(number)
+	if roots != nil {
+		r.advance(number * frames)
+		r.tape.Reset()
+		r.lead.Run(&r.tape, frames)
+	} else {
+		r.seek(number * frames)
+		r.run(frames)
+		roots = make([]merkle.Hash, frames)
+		r.tree.store(&r.climb, r.tape.Stores)
+		r.tree.finish(&r.climb, roots)
+	}
+	s := &replayed{streamed: r.Streamed, effects: slices.Clone(r.tape.Frames), seals: slices.Clone(r.hasher.seals(r.tape.Registers, roots))}
 	s.spans = slices.Clone(r.hasher.spans(r.tape.Frames, s.seals))
 	return s
 }

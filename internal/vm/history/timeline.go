@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -28,6 +29,8 @@ type checkpoint struct {
 	registers trace.Registers
 	stretch   int // This is the first after it.
 	read      int // This is as in boundary.
+
+	frameRoots []merkle.Hash // These are of the frames just before it, as in segment.
 }
 
 func newTimeline(e *epoch) *timeline {
@@ -49,12 +52,12 @@ func (tl *timeline) add(s *segment) {
 		name := root.key / machine.TileChunks
 		tl.roots[name].append(tl.epoch, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
 	}
-	tl.size += (bytesPerRoot + copied) * len(s.roots)
+	tl.size += (bytesPerRoot+copied)*len(s.roots) + len(merkle.Hash{})*len(s.frameRoots)
 	had := len(tl.spans)
 	tl.spans, tl.last = resize(tl.spans, had+len(s.spans)), s.end
 	copy(tl.spans[had:], s.spans)
 	tl.checkpoints = resize(tl.checkpoints, next+1)
-	tl.checkpoints[next] = checkpoint{registers: s.end.registers, stretch: len(tl.spans), read: s.end.read}
+	tl.checkpoints[next] = checkpoint{registers: s.end.registers, stretch: len(tl.spans), read: s.end.read, frameRoots: slices.Clone(s.frameRoots)}
 }
 
 // addWords logs each word, but keeps a copy of any tile for which that is smaller.
@@ -90,6 +93,19 @@ func (tl *timeline) addWords(checkpoint int, words []entry[trace.Word, uint64], 
 // checkpointBefore is the number of the last checkpoint at or before a stretch's start.
 func (tl *timeline) checkpointBefore(stretch int) int {
 	return sort.Search(len(tl.checkpoints), func(i int) bool { return tl.checkpoints[i].stretch > stretch }) - 1
+}
+
+// frameRoots is the root of memory after each frame of a stretch, or nil if those were not kept.
+func (tl *timeline) frameRoots(stretch int) []merkle.Hash {
+	next := tl.checkpointBefore(stretch) + 1
+	if next == len(tl.checkpoints) {
+		return nil
+	}
+	c := &tl.checkpoints[next]
+	if first := len(c.frameRoots) - (c.stretch-stretch)*tl.stretchFrames(); first >= 0 {
+		return c.frameRoots[first:][:tl.stretchFrames()]
+	}
+	return nil
 }
 
 // readTile is a tile of any tier as it was at a checkpoint.

@@ -46,8 +46,12 @@ func readStateTile(s *machine.State, name machine.Node, into *machine.Tile) {
 		return
 	}
 	roots := valuesOf[merkle.Hash](into)
+	if name > 0 {
+		s.NodesBelow(name, roots)
+		return
+	}
 	for i := range roots {
-		roots[i] = s.Node(name*machine.TileChunks + machine.Node(i))
+		roots[i] = s.Node(machine.Node(i))
 	}
 }
 

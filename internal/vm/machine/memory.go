@@ -129,6 +129,15 @@ func (n *subtree) at(node Node) (_ *subtree, height int) {
 	return n, TreeHeight - depth
 }
 
+func (n *subtree) fill(height int, row []merkle.Hash) {
+	if len(row) == 1 {
+		row[0] = n.root(height)
+		return
+	}
+	n.half(0).fill(height-1, row[:len(row)/2])
+	n.half(1).fill(height-1, row[len(row)/2:])
+}
+
 // find is a tile of the whole tree n. The caller must not change it.
 func (n *subtree) find(id TileID) *Tile {
 	leaf, _ := n.at(Tiles + Node(id))

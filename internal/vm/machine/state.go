@@ -83,6 +83,12 @@ func (s *State) Node(node Node) merkle.Hash {
 	return n.root(height)
 }
 
+// NodesBelow fills a row, whose length is a power of two, with the nodes under another. They must be such as Node gives.
+func (s *State) NodesBelow(node Node, row []merkle.Hash) {
+	n, height := s.memory.at(node)
+	n.fill(height, row)
+}
+
 // ReadTile copies out one tile.
 func (s *State) ReadTile(id TileID, into *Tile) {
 	leaf, _ := s.memory.at(Tiles + Node(id))
