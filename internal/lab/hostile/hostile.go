@@ -66,6 +66,7 @@ func Apps() []App {
 		{"scattered-stores", 1000, scatter, 0},
 		{"scattered-stores-undone", 1000, scatter, 500_000},
 		{"longest-log-undone", 16_000, scatter, 14_500_000},
+		{"stores-and-loads-undone", 1000, func(r *rand.Rand) code { return append(scatter(r), op(appabi.Load+3, 7, argument, 0, cell(r))) }, 500_000},
 		{"rows-undone", 250, row, 250_000},
 		{"one-word-undone", 1000, func(*rand.Rand) code { return code{next, op(appabi.Store+3, 0, argument, tally, appabi.Storage)} }, 1 << 22},
 		{"payments-undone", 500, func(r *rand.Rand) code {
