@@ -822,3 +822,14 @@ Their author wrote the table, and nobody else has checked it yet.
 | test | change |
 |---|---|
 | `expectExactCensorship` | Stricter: at a lag of 7 s the mark also excused fewer than 5 censored blocks. It now excuses only more. |
+
+## The golden clusters, and bugs 3480 and 3481
+
+The golden tests that amend a chain spend their time in the notice and in several windows, of blocks of 100 ms. One took 130 s beside the same test at `56caa359`, which took 131 s. Six at once on three shared cores took 214 to 237 s.
+
+| test | change |
+|---|---|
+| every golden cluster | The limit that ends a stuck test is 15 minutes, and not 5. No promise rests on it. |
+| `TestGoldenClustersFinishTheirDisputes` | It waits for each daemon to be ready at the end, where it asked once, with a limit of 2 s. That had failed once on starved cores. |
+| `TestReplaysCostNoMemoryForEachPendingEpoch` | It cuts its cache to the former 1,024 stretches, so that its first epochs still fill that. |
+| `sdk/test/kernel.test.js`, and the wallet page's call | An estimated allowance was at least 16,384. The first now wants a quarter to a half more than the dry run's, and the second takes four digits too. |

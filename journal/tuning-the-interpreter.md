@@ -89,7 +89,7 @@ The validator then starts with an empty disk, and three stand-in replicas each g
 The budget is 240 s and 4 GiB on 8 cores. `kestrel params` gives 226 s, since it takes off headers, the leader's commits and round trips, which these links lack.
 The memory is the process's peak less the 1.5 GiB that the ledger and the liars held before. The replicas share the process, and have no delay.
 
-**The last row's 281 moves a second is a warning.** A cold proof under that application takes 8 ms, against 1 ms under the others. The benchmark waits for each answer, so it does not show whether a real round would. No drill has played 3,184 lies against it.
+**The last row's 281 moves a second is a warning.** A cold proof under that application takes 8 ms, against 1 ms under the others. The benchmark waits for each answer, so it does not show whether a real round would. It was [bug 3480](scattered-stores.md), which has been mended since.
 
 Our first run met only 199 of the lies, since on a continuous chain a seat makes one claim in a block. The benchmark's own check caught that.
 
