@@ -93,3 +93,9 @@ A beacon that echoes within 2 ms may share the uplink, so it did not count. On o
 | Count any beacon on loopback | A proxy can bring seats to a port on loopback from anywhere, which was [bug 746](bugs/bug-746-loopback-waived-the-beacon.md). |
 | Add a flag for rehearsals | One more way to say what `without = ["uplink"]` says. |
 | **Count it only under that exception** | Chosen. The beacon must still echo, so this is stricter than the exception alone. `init` writes it when the beacons too are on loopback, and says so. |
+
+## A race in the drill `amend`
+
+On crowded cores `amend` twice burnt 6 bonds, where it expects 8: its liars were too late for the first epoch of the new guest. Their lie in the epoch before had emptied their buckets, so the honest seat alone settled the next, one block after its close.
+In two runs that passed, their claim came in the same block as the true one. The product was right, and the drill's attack had not happened.
+The scenario now has a seat that votes 1.5 s late from then on, which gives the liars seven more blocks. Its limits are unchanged.
