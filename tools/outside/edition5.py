@@ -61,6 +61,7 @@ class Banking(Default):
         for key in u.people:
             u.repeat('sending', 0.1, self.move_money, key)
             u.repeat('sending', 0.1, self.call_the_bank, key)
+        u.repeat('sending', 0.3, self.withdraw_meanwhile)
         u.repeat('sending', 0.5, self.pay_by_command, itertools.count(1), u.payers['command'].save('command.key'))
         u.repeat('reading', 0.3, lambda: u.call(u.some_replica(), 'Ledger/Seats'))
         u.repeat('reading', 1, self.gather_receipt)
@@ -76,6 +77,11 @@ class Banking(Default):
         u, kind = self.users, random.choice(['withdraw'] * 4 + ['transfer', 'deposit'])
         amount = OVERDRAFT if kind != 'deposit' and random.random() < 0.1 else random.randint(1, 60_000 if kind == 'transfer' else 16_000 if kind == 'deposit' else 4_000)
         u.deliver(u.order(key, kind, (self.payee if kind == 'withdraw' else random.choice(u.people)).address, amount, life=random.choice([3, 50, 50])))
+
+    def withdraw_meanwhile(self):
+        """It waits for no answer, since all the other senders may be waiting for a replica that is silent."""
+        u = self.users
+        u.senders.append(spawn(u.deliver, u.order(random.choice(u.people), 'withdraw', self.payee.address, 1)))
 
     def call_the_bank(self, key):
         u, app, deed = self.users, random.choice(self.apps), random.choice(DEEDS + ['take'] * 2)
