@@ -16,6 +16,10 @@ The last three moves of a path need the leaves of one stretch of 4,096, and so a
 | the same, after | 5.7 | 0.05 | 5.3 |
 | `longest-log-undone`, before | 9.8 | 9.1 | 14.5 |
 | the same, after | 5.7 | 0.06 | 5.5 |
+| `stores-and-loads-undone`, after | **6.8** | 0.06 | 6.1 |
+| `scattered-stores`, after | 5.4 | 0.06 | 4.7 |
+| `payments-undone`, after | 4.4 | 0.07 | 3.8 |
+| `scattered-loads`, after | 2.4 | 0.05 | 2.0 |
 
     go test ./internal/vm/history -run '^$' -bench LastRounds -benchtime 1x -kernel.bits 31
 
@@ -40,8 +44,11 @@ These are medians at 2^30 fuel on shared cores, in milliseconds for a stretch's 
 
 A replay also reads the roots of a tile's neighbours in one walk of the state's tree, and not in 128. We did not time that alone.
 
+The wipe's benchmark, with a real validator on 3 shared cores and lies at random leaves, now gives 1,504 moves a second, and not 281. Its peak was 2,153 MiB, and not 1,985. It answered after 141 s, with what idle ports lend.
+
 ## What is left
 
-- The split of a stretch has the least room. Its cost is now the run from the last checkpoint, of up to 32,768 steps.
+- The split of a stretch has the least room. Its cost is now the run from the last checkpoint, of up to 32,768 steps. We wrote `stores-and-loads-undone` to lengthen that run, and it leaves an eighth to spare.
+  A full guard has 29% more fuel than these runs, and so longer logs to read. With that, a better application or slower cores, this one move could still cost a few ticks of the margin. Closer checkpoints would help, for more memory.
 - A lie in a stretch's first frame makes its proof replay the stretch before, which can push another out of the cache. By arithmetic such proofs take about 13 ms. We did not measure them.
 - No drill has played these lies against real rounds, since a drill cannot begin with a full heap, and filling one takes over ten minutes of all the fuel.
