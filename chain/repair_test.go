@@ -39,3 +39,17 @@ func TestAChainOfOver400SeatsCanReachEdition5(t *testing.T) {
 	}
 	bug.Errorf("it can neither keep its seats nor give any up")
 }
+
+func TestTheWindowForVotesIsSoughtOnceForEachChain(t *testing.T) { // bug 3522
+	for _, budget := range []uint64{10, 167, 10} {
+		old := &Terms{Constants: ReferenceContinuousOf(ProgressRules)}
+		old.Constants.CensorshipBudget = budget
+		next := &Terms{Constants: old.Constants, WriteOff: []Key{{1}}}
+		next.Constants.Rules = KnownRules
+		next.Constants = next.Constants.WithWindowForVotes()
+		repairs, first := next.Repairs(old), lastFit.Load()
+		if !repairs || !next.Repairs(old) || first == nil || first != lastFit.Load() {
+			t.Errorf("with a budget of %d, the terms are no repair, or the window is sought twice", budget)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/appabi"
 	"github.com/kestrel-bridge/kestrel/guest/appbuild"
 	"github.com/kestrel-bridge/kestrel/guest/appfile"
 )
@@ -90,6 +91,24 @@ func TestGoThatNeedsItsRuntimeIsRefused(t *testing.T) {
 	} {
 		if _, err := buildGo(t, source); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// Go checks a pointer by a load whose result it drops. Without that, a large index reaches the global variables.
+func TestANilPointerIsAFaultInGo(t *testing.T) { // bug 3520
+	w := newWorld(t)
+	app := w.deployGo(t, inMain("var owner = uint64(7)\n//go:noinline\nfunc find() *[1 << 28]byte { return nil }", `
+		switch table := find(); call.Argument {
+		case 1:
+			table[call.Words()[0]] = 9
+		case 2:
+			app.Answer(uint64(len(table[:])))
+		}
+		app.Answer(owner)`))
+	for argument, want := range []uint64{abi.Accepted, abi.Fault, abi.Fault} {
+		if status, o := w.call(call{app: app, argument: uint64(argument), words: []uint64{appabi.Globals}}); uint64(status) != want {
+			t.Errorf("case %d has the status %d, and gives %d", argument, status, wordsOf(o.Result))
 		}
 	}
 }

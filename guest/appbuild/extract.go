@@ -32,6 +32,9 @@ var (
 // nowhere is added to the address of a type. Types then still differ from each other, but to read one is a fault.
 const nowhere = 1 << 30
 
+// nilTrap is the index of the instruction to which a nil pointer leads. The function main follows it.
+const nilTrap = 8
+
 var errInstruction = errors.New("an instruction beyond RV64IM, which the kernel cannot run; Go's floats need such")
 
 type extraction struct {
@@ -67,8 +70,9 @@ func extractGo(f *elf.File, listing map[string]listed) (image appfile.Image, err
 	set := func(register uint32, v int32) appabi.Instruction { return Make(appabi.AddConstant, register, 0, 0, v) }
 	x.code = []appabi.Instruction{
 		set(g, result-24), // Each function reads the stack's limit 16 bytes after this, and finds 0.
-		set(sp, appabi.InputStart-16), Make(appabi.Jal, ra, 0, 0, 8),
+		set(sp, appabi.InputStart-16), Make(appabi.Jal, ra, 0, 0, nilTrap+1),
 		set(a0, abi.Accepted), set(a1, result+8), Make(appabi.Load+3, a2, 0, 0, result), set(a7, appabi.SysExit), {Op: appabi.Sys},
+		nilTrap: {Op: appabi.Trap},
 	}
 	if _, err := x.newAddress(x.symbols[at].Value, reference{}); err != nil {
 		return image, err
@@ -203,6 +207,8 @@ func (x *extraction) convert(text []byte, pc uint64, to reference) (appabi.Instr
 		target, err := x.newAddress(pc+4*uint64(in.Constant), to)
 		in.Constant = int32(target-appabi.Text) / 4
 		return in, err
+	case word&0xfff == opLoad: // Go checks a pointer by loading into x0, which the kernel cannot do.
+		return Make(appabi.Beq, 0, word>>15&31, 0, nilTrap), nil
 	case word&0x7f == opAuipc && len(text) >= 8:
 		next, _ := Instruction(binary.LittleEndian.Uint32(text[4:]), 0)
 		target, err := x.newAddress(pc+uint64(int32(word&^0xfff))+uint64(next.Constant), to)

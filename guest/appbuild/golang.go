@@ -3,6 +3,7 @@ package appbuild
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"debug/elf"
 	"errors"
 	"fmt"
@@ -41,7 +42,8 @@ func BuildGo(ctx context.Context, sources []string, diagnostics io.Writer) (imag
 		if err := build("", diagnostics); err != nil {
 			return nil, err
 		}
-		if err := build("-S", &listing); err != nil {
+		// If Go's cache has kept a package but not its listing, the build says nothing. -D is unused here, and makes it compile anew.
+		if err := build("-S -D="+rand.Text(), &listing); err != nil {
 			return nil, err
 		}
 		return os.ReadFile(filepath.Join(dir, "app.elf"))

@@ -105,9 +105,12 @@ func (c *Caller) request(address string) (_ Badge, playing chain.Key, granted bo
 func (c *Caller) exchange(ctx context.Context, address string, hail []byte, how hailing) (body []byte, from net.Addr, answered bool) {
 	addresses := c.pathTo(address).found
 	if how == patientHails || len(addresses) == 0 {
-		addresses = c.find(ctx, address)
+		return exchangeAmong(ctx, c.find(ctx, address), hail, how)
 	}
-	return exchangeAmong(ctx, addresses, hail, how)
+	if body, from, answered = exchangeAmong(ctx, addresses, hail, how); !answered && how == briefHails {
+		c.find(ctx, address) // The replica may have moved. Nothing waits for this call to fail.
+	}
+	return body, from, answered
 }
 
 // find looks up a name, and keeps what it finds for the spare calls.

@@ -77,3 +77,18 @@ func TestASpareCallNeedsNoNameServer(t *testing.T) { // bug 3402
 		_, _, _ = caller.exchange(t.Context(), address, make([]byte, HailSize), patientHails)
 	}
 }
+
+// An ordinary call may hang on the old address for longer than a replica waits after its start.
+func TestSpareCallsFindAReplicaThatHasMoved(t *testing.T) { // bug 3521
+	needs.RealClock(t)
+	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
+	address := "replica:" + answerHailsAfter(t, 0)
+	var err error
+	for _, ip := range []string{"127.0.0.2", "127.0.0.1", "127.0.0.1"} {
+		caller.lookUp = func(context.Context, string) ([]string, error) { return []string{ip}, nil }
+		_, err = caller.CallSpare(t.Context(), address)
+	}
+	if errors.Is(err, errUnanswered) {
+		t.Error(err)
+	}
+}
