@@ -87,7 +87,7 @@ func (t *Terms) CheckContract() error {
 // A custom guest may have made money, which the kernel would honour, so no kernel follows one.
 func (t *Terms) checkSuccession(old *Terms) error {
 	switch was, is := old.Constants.Kernel(), t.Constants.Kernel(); {
-	case was && !is:
+	case was && (!is || t.Program.Contract != abi.KernelContract):
 		return errors.New("only a kernel can follow the kernel, since no other guest knows what its applications hold")
 	case was && t.Clears():
 		return errors.New("a later kernel needs keep_scratch, or every application would lose what it holds")

@@ -123,7 +123,8 @@ func TestTheKernelFollowsOnlyTheBuiltInGuestAndOnlyAKernelFollowsIt(t *testing.T
 		{founded, later, "must start on cleared memory"},
 		{first, first, "needs keep_scratch"},
 		{first, terms(before, abi.RefundContract, true), "only a kernel can follow"},
-		{first, terms(after, abi.RefundContract, true), "only for a chain whose guest is the kernel"},
+		{first, terms(after, abi.RefundContract, true), "only a kernel can follow"}, // bug 3501
+		{founded, terms(after, abi.RefundContract, false), "only for a chain whose guest is the kernel"},
 		{founded, terms(before, abi.KernelContract, false), "the guest is a kernel"},
 	} {
 		if err := c.next.MayFollow(c.old); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {

@@ -26,7 +26,7 @@ func TestAnApplicationStartsOnNoScratchButItsOwn(t *testing.T) { // bug 2000
 	needs.Program(t, "riscv64-unknown-elf-gcc")
 	root, err := filepath.Abs("../..")
 	must(t, err)
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
 	term.run(`for step in 1 10; do
 		echo '#include "kestrel.h"
 		static enum status on_call(const struct call *c) { return answer(scratch[0] += '$step'); }' | tee other.c >counter.c
