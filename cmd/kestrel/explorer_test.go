@@ -23,8 +23,7 @@ const markup = `<img src=x onerror="alert(1)">`
 // a chain whose name is markup, and then through the ledger's failure.
 func TestTheExplorerInABrowser(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, func(p *setup.Plan) {
-		firstEdition(&p.Constants)
+	term := startHourlyChainWith(t, func(p *setup.Plan) {
 		p.Name, p.Others = markup, attack.Plan{Seed: 1, Dishonest: 2}.Accounts(p.Constants)
 		p.Constants.Window, p.Constants.AbsenceBudget = 200, 150
 	})

@@ -197,7 +197,7 @@ func TestOrdersAreEachPaidOnceWhileTheirBidsRaceAndReplicasDie(t *testing.T) {
 // One payment of $10 once paid $200, although the page came from the user's own node.
 func TestAForgedExpiryDoesNotMakeThePagePayTwice(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, func(p *setup.Plan) { firstEdition(&p.Constants) })
+	term := startHourlyChain(t)
 	thief := term.run("kestrel key new thief.key")
 	v := term.chain.Watchers[0]
 	v.Kill()

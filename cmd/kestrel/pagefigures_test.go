@@ -169,20 +169,24 @@ func TestTheWalletNamesTheWholePriceOfAPlaceInCrowdedBlocks(t *testing.T) {
 	b.see(`Transfer of \$3\.00\s+(accepted|done)`, `fee \$1\.07`)
 }
 
+// From edition 5, even a new order pays the old fee while it expires within a move's lifetime of the rise. That is less than the page shows.
 func TestTheWalletPaysNoFeeThatRoseAfterItWasShown(t *testing.T) { // bug 2011
-	term, b := openWalletWith(t, func(c *chain.Constants) {
-		firstEdition(c)
-		c.MoveLifetime, c.UnbondBlocks = 3000, 10
-	})
-	shop := term.newAccount("shop")
-	b.loadTreasury(term)
-	b.cutOff("Submit")
-	b.fill("pay", "7", shop)
-	b.sign("Pay $7.00")
-	term.run(`kestrel amend propose a.json --set move_fee=7; kestrel amend sign a.json --key authority.key; kestrel amend announce a.json --wait`)
-	term.run("kestrel withdraw 1 --wait --to " + shop)
-	b.visit(term.chain.Watchers[0].URL() + "/wallet") // It signs the order afresh.
-	b.see(`Payment of \$7\.00\s+refused`, "the fee has risen", `On the ledger\s+\$999,997\.99`)
-	b.click("Send the same move again, for $0.07")
-	b.see(`Payment of \$7\.00\s+done`, `On the ledger\s+\$999,990\.92`)
+	for rules, left := range map[uint64]string{0: `999,990\.92`, chain.DefaultRules: `999,990\.98`} {
+		t.Run(fmt.Sprint("edition ", rules), func(t *testing.T) {
+			term, b := openWalletWith(t, func(c *chain.Constants) {
+				c.Rules, c.CloseBlocks, c.MoveLifetime, c.UnbondBlocks = rules, 0, 3000, 10
+			})
+			shop := term.newAccount("shop")
+			b.loadTreasury(term)
+			b.cutOff("Submit")
+			b.fill("pay", "7", shop)
+			b.sign("Pay $7.00")
+			term.run(`kestrel amend propose a.json --set move_fee=7; kestrel amend sign a.json --key authority.key; kestrel amend announce a.json --wait`)
+			term.run("kestrel withdraw 1 --wait --to " + shop)
+			b.visit(term.chain.Watchers[0].URL() + "/wallet") // It signs the order afresh.
+			b.see(`Payment of \$7\.00\s+refused`, "the fee has risen", `On the ledger\s+\$999,997\.99`)
+			b.click("Send the same move again, for $0.07")
+			b.see(`Payment of \$7\.00\s+done`, `On the ledger\s+\$`+left)
+		})
+	}
 }

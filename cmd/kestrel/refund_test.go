@@ -279,7 +279,7 @@ func TestARestartedWatcherTakesNoVerdictFromAStoppedGuestsState(t *testing.T) {
 	c.fail("kestrel status "+last.Id, "stays in the escrow")
 }
 
-// Such a chain has no top-up, so only a deposit ends its shortfall, and the shortfall is an alarm (bug 764).
+// Before edition 5 such a chain has no top-up, so only a deposit ends its shortfall, and the shortfall is an alarm (bug 764).
 func TestAForcedDepositCoversTheShortfallOfAGuestWithNoRefunds(t *testing.T) {
 	c := startWithGuest(t, guesttest.Faulty(t, abi.FirstContract), firstEdition)
 	status, err := c.ledger.Status(c.ctx)
@@ -291,6 +291,23 @@ func TestAForcedDepositCoversTheShortfallOfAGuestWithNoRefunds(t *testing.T) {
 	c.run("kestrel deposit 40 --despite-alarm 2>&1", "ALARM")
 	c.awaitRecord(int(epoch))
 	if after, err := c.ledger.Status(c.ctx); err != nil || after.Escrow != 0 || after.Alarm != "" {
+		t.Errorf("the chain stands at %v: %v", after, err)
+	}
+}
+
+// From edition 5 a deposit would stand behind the debts, so it is refused even if forced. The escrow takes a top-up under any guest instead.
+func TestATopUpCoversTheDebtsOfAGuestWithNoRefunds(t *testing.T) {
+	c := startFaulty(t, abi.FirstContract)
+	status, err := c.ledger.Status(c.ctx)
+	must(t, err)
+	c.send(c.user, guesttest.Mint.Call(status.Escrow+40_00, 0))
+	epoch := c.send(c.user, chain.Withdraw{To: chain.KeyOf(c.user), Amount: status.Escrow + 40_00}).Message.Epoch
+	c.run(`until kestrel status --json | jq -e '.debts and (.alarm // "" | contains("$40.00"))'; do sleep 0.1; done`)
+	c.fail("kestrel deposit 40", "nothing was deposited")
+	c.fail("kestrel deposit 40 --despite-alarm", "escrow_short")
+	c.run("kestrel pay escrow 40")
+	c.awaitRecord(int(epoch))
+	if after, err := c.ledger.Status(c.ctx); err != nil || after.Escrow != 0 || after.Debts != 0 || after.Alarm != "" {
 		t.Errorf("the chain stands at %v: %v", after, err)
 	}
 }

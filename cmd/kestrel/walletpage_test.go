@@ -254,18 +254,12 @@ func openWallet(t *testing.T) (*terminal, browser) {
 func openHourlyWallet(t *testing.T) (*terminal, browser) { return openWalletWhereMovesLast(t, 3000) }
 
 func openWalletWhereMovesLast(t *testing.T, blocks uint64) (*terminal, browser) {
-	return openWalletWith(t, func(c *chain.Constants) {
-		firstEdition(c)
-		c.MoveLifetime = blocks
-	})
+	return openWalletWith(t, func(c *chain.Constants) { c.CloseBlocks, c.MoveLifetime = 0, blocks })
 }
 
 // openWalletWithTags is openWallet on a chain where moves have tags, and any of them may open an account.
 func openWalletWithTags(t *testing.T) (*terminal, browser) {
-	return openWalletWith(t, func(c *chain.Constants) {
-		firstEdition(c)
-		c.MoveLifetime, c.Rules = 3000, 1
-	})
+	return openWalletWith(t, func(c *chain.Constants) { c.CloseBlocks, c.MoveLifetime = 0, 3000 })
 }
 
 func openWalletWith(t *testing.T, change func(*chain.Constants)) (*terminal, browser) {

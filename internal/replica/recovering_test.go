@@ -37,14 +37,16 @@ func (s *stream) runUntil(done func(*chain.Block) bool) {
 	}
 }
 
-// honestSigned lists the blocks that have the honest seat's signature.
+// honestSigned lists the blocks in which the honest seat signs an epoch that it has executed. A vote with no inputs only repeats what it was told.
 func honestSigned(blocks []*chain.Block) []uint64 {
 	has := func(signers []chain.Signer) bool {
 		return slices.ContainsFunc(signers, func(s chain.Signer) bool { return s.Seat == 0 })
 	}
 	return slices.Concat(
 		heightsOf(blocks, func(m chain.Agreement) bool { return has(m.Signers) }),
-		heightsOf(blocks, func(m chain.Tally) bool { return has(m.Signers) }))
+		heightsOf(blocks, func(m chain.Tally) bool {
+			return has(m.Signers) && m.Vote.Epochs[len(m.Vote.Epochs)-1].Inputs != chain.Hash{}
+		}))
 }
 
 // watchedDisk calls a function before each read of one file.
@@ -64,12 +66,25 @@ func (d watchedDisk) Read(name string, offset int64, buf []byte) (int, error) {
 // Bugs 1040, 1041 and 1050. The honest validator has only the index of the recorded state, and is cut off from then until the next record.
 func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 	needs.Time(t)
-	for name, behind := range map[string]bool{"the first record": false, "its one replica is behind": true} {
+	older := func(t *testing.T) *stream { return newStream(t, func(c *chain.Constants) { c.RecordEpochs = 20 }) }
+	voting := func(t *testing.T) *stream {
+		// The user's moves all expire at the end of the first lifetime, and three records take longer than the usual one.
+		return newDefaultStream(t, func(c *chain.Constants) { c.RecordEpochs, c.MoveLifetime = 44, 1000 })
+	}
+	for name, test := range map[string]struct {
+		start  func(*testing.T) *stream
+		behind bool
+	}{
+		"the first record":                      {older, false},
+		"its one replica is behind":             {older, true},
+		"the first record, with votes":          {voting, false},
+		"its one replica is behind, with votes": {voting, true},
+	} {
 		simulateCase(t, name, func(t *testing.T) {
-			s := newStream(t, func(c *chain.Constants) { c.RecordEpochs = 20 })
+			s := test.start(t)
 			s.validatorOf(1, "liars", cache.Dir(t.TempDir()))
 			reached, base, state := s.members, uint64(0), s.start
-			if behind {
+			if test.behind {
 				s.runUntil(func(b *chain.Block) bool { base = b.Recorded; return base > 0 })
 				reached = s.followers[:1]
 				s.link("seat", severed, s.allBut(reached[0])...)
