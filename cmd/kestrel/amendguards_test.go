@@ -24,9 +24,15 @@ const enactAmendment = `enact() {
 func TestAnApplicationStartsOnNoScratchButItsOwn(t *testing.T) { // bug 2000
 	needs.Time(t)
 	needs.Program(t, "riscv64-unknown-elf-gcc")
+	t.Run("edition 0, which clearing raises", func(t *testing.T) { installCounters(t, 0, "Scratch is cleared", "to 3.") })
+	t.Run("the default edition", func(t *testing.T) { installCounters(t, chain.DefaultRules, "Scratch is cleared") })
+}
+
+// installCounters replaces one raw guest with another, again and again. The council is told certain things of the first.
+func installCounters(t *testing.T, rules uint64, told ...string) {
 	root, err := filepath.Abs("../..")
 	must(t, err)
-	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
+	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Constants.Rules, p.Constants.UnbondBlocks = rules, 10 })
 	term.run(`for step in 1 10; do
 		echo '#include "kestrel.h"
 		static enum status on_call(const struct call *c) { return answer(scratch[0] += '$step'); }' | tee other.c >counter.c
@@ -34,10 +40,10 @@ func TestAnApplicationStartsOnNoScratchButItsOwn(t *testing.T) { // bug 2000
 			riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -ffreestanding -nostdlib -s -I '` + root + `/guest/include' -o $name$step.elf $name.c
 		done
 	done`)
-	const call = "; kestrel call 1 --anew"
+	const call = "; kestrel call 1 --anew; echo ." // The result is the last line, and run would trim its end.
 	term.fail("kestrel amend propose b.json --guest counter1.elf --scratch keep", "lets anyone write")
 	term.fail("kestrel amend propose b.json --set move_fee=2 --scratch clear", "needs --guest")
-	term.run(enactAmendment+"enact --guest counter1.elf"+call, "Scratch is cleared", "to 3.", "Result: 1\n")
+	term.run(enactAmendment+"enact --guest counter1.elf"+call, append(told, "Result: 1\n")...)
 	term.run(enactAmendment+"enact --set move_fee=2; enact --guest counter10.elf --scratch keep"+call, "Scratch is kept", "Result: 11\n")
 	term.fail("kestrel amend propose b.json --guest other1.elf", "--scratch keep", "--scratch clear")
 	term.run(enactAmendment+"enact --guest other1.elf --scratch keep; enact --set move_fee=3"+call, "Result: 12\n")
