@@ -82,7 +82,7 @@ func (n *Narrator) paidOut(height uint64, f *flow, window uint64) {
 func (d *director) observeGames(b *chain.Block, pending []attack.Pending) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	f, disputed := d.flow, 0
+	f, disputed, paths := d.flow, 0, 0
 	owed := maps.Clone(f.due)
 	clear(f.due)
 	for _, epoch := range slices.Backward(pending) {
@@ -96,9 +96,10 @@ func (d *director) observeGames(b *chain.Block, pending []attack.Pending) {
 		if p.claimed() {
 			disputed += p.disputed(p.game.Root(p.truth))
 		}
+		paths += d.attack.Paths(epoch.Epoch, lastParting(epoch.Constants))
 		f.oldest, p.game = p.told, nil
 	}
-	if disputed >= scenario.ManyGames || disputed < f.peak {
+	if disputed >= min(scenario.ManyGames, max(paths, 1)) || disputed < f.peak {
 		d.fire(cue{1, scenario.Games500})
 	}
 	f.peak = max(f.peak, disputed)
