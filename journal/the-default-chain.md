@@ -35,7 +35,7 @@ That run had no seat that was broken for good, and blaming the cores for both mi
 | other scenario on the default chain | outcome |
 |---|---|
 | `ambush-small`, `amend`, `applications`, `demo-continuous`, `smoke-continuous`, `outvote-small` | Each passed by ticks. The first four needed a longer window. |
-| `bisection-continuous` | Every promise held, but the wipe came with 2 moves due, and its first floor asked for 16. On a continuous chain that trigger fires only once the dispute has passed its peak. The floor is now 1. |
+| `bisection-continuous` | Every promise held, but the wipe came with 2 moves due, and its first floor asked for 16. On a continuous chain that trigger fires only once the dispute has passed its peak. That was [a fault of the drill](#a-second-reading). |
 | `ports-continuous` | It passed on eight quiet cores. On three that four drills shared, a third of the blocks were ticks, and it missed the deadline in seconds. So only the long check plays it. |
 | `stuffing-continuous` | Every promise held against 3,184 lies, and no lie gained a tick. It missed its limit on the time to be saved. |
 | `crash-continuous` | The validator was killed with 500 lies under way, and had refuted all of them 9 s after its restart. The run was stopped before the window ended. |
@@ -51,7 +51,7 @@ That run had no seat that was broken for good, and blaming the cores for both mi
   Stand-ins now prove those pages, as a healthy seat does. Liars can pass them for free, so the leader also asks first the seats that last gave one.
 
 **A wrong guess.** The first limit for a slow seat was twice its lag and the usual wait. The small scenario missed that, with 7.0 s against 6.2. A request can wait for two epochs, each is settled a block after its last vote, and a seat that skips
-an epoch lags by its short grace as well as by what its bucket has regained. The limits were derived again from those rules before the full scenario had reached that part.
+an epoch lags by its short grace as well as by what its bucket has regained. The limits were raised by those rules before the full scenario had reached that part, and [later put back](#a-second-reading).
 
 ## Old scenario files
 
@@ -80,9 +80,25 @@ A trial's `init` and `devnet` fall back in the same order, and say so. A chain f
 
 - **The advised disk was too small.** With votes a replica needs 4,453 GB that its archive can use. The runbook's 4500 fired `DiskTooSmall` on a disk with ext4's defaults, so it now says 5000.
 - **The tests of the commands had never met a continuous chain.** Of about 340, 285 passed on the default chain as they were. Most others wait for an epoch to be recorded at once, or to stay open, and now name the hourly preset.
-  Most tests of the wallet page that need an hourly chain are still on editions 0 and 1. Some failed on edition 5 while the machine was overloaded, and that was not traced.
 - **A test of the ledger never ended.** It raised a constant until the constants were valid, which on edition 5 they never became.
 - **A longer window needed three more flags.** A stored chain may need one before it can vote. `amend propose` now raises the constants that must grow with it.
+
+## A second reading
+
+Each test that had failed on edition 5, and each limit that had been loosened, was traced.
+
+| what had failed | cause | now |
+|---|---|---|
+| Three tests of the wallet page, on any edition | [Bug 3500](bugs/bug-3500-a-failing-move-ended-every-read.md), which needs slow answers | Mended. The page's tests of hourly chains run on edition 5. |
+| The page paid $0.01 where it had shown $0.07 | That is the rule: a new order pays the old fee if it expires within a lifetime of the rise. The first order was refused, as it must be. | The test has both editions, each with its exact balance. |
+| A validator that downloads through a record | The test's user signs every move with one expiry, block 170. Three records take longer under votes, so no more epochs closed. | It has both editions. A vote with no inputs no longer counts as a signature, since a seat needs no state for one. |
+| A forced deposit that covers a shortfall | That is rule 3 of [debts](../docs/debts.md#the-rules). A top-up takes its place, under any guest. | A test of each. |
+| A raw guest after the kernel | It is rightly refused, but the reason named `block_fuel`, which nobody had typed (bug 3501). | It says that only a kernel can follow. The test of scratch runs on hourly chains of editions 0 and 5. |
+| `broken-seats-small`, with 7.0 s against 6.2 | Bug 3340 | The limit is 6.2 s again, and the full scenario's is 24.5. |
+| `bisection-continuous`, with 2 moves due against 16 | On a continuous chain `games_500` did not count the attack's paths, and so waited for the first proofs (bug 3502). | The floor is 16 again. Two runs before the mend had 1 and 6 moves due. |
+
+The first limit for slow seats follows from the rules. A seat that is five blocks slow has its vote in the sixth, which settles the epoch. A request waits for two epochs at most, which is 12 blocks.
+Two simulated runs of the small scenario gave 5.92 and 5.91 s beside slow seats, and 3.87 s beside one that skips. The full scenario was not played again.
 
 ## Rehearsing with beacons
 

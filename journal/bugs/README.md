@@ -716,5 +716,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3420](bug-3420-a-fast-clock-was-an-outage.md): a leader with a fast clock called every block an outage, so nothing was settled.
 - [3400](bug-3400-a-recall-blamed-the-sound-twin.md): a recall blamed the twin that worked, and handed the other the round that counted.
 - [3401](bug-3401-a-queue-stopped-the-spare-calls.md): a queue that the probes allow made every spare call fail.
+- [3500](bug-3500-a-failing-move-ended-every-read.md): in TypeScript, a move that every replica failed ended each read beside it.
+- [3501](../the-default-chain.md#a-second-reading): a raw guest for a chain with the kernel was refused with a reason about `block_fuel`.
+- [3502](../the-default-chain.md#a-second-reading): on a continuous chain, `games_500` fired only once the dispute was ending.
 - [3402](bug-3402-spare-calls-waited-for-names.md): every spare call waited for the name server.
 - [3421](../attacking-witnesses.md#what-did-not-hold): a wait for the witnesses succeeded though images from before their list had undone its block.
