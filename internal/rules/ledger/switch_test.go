@@ -44,13 +44,18 @@ func TestNoOtherGameIsPendingBesideTheOldOne(t *testing.T) {
 		from   chain.Constants
 		change func(*chain.Terms)
 	}{
-		"window":         {lastAgreeing(), func(t *chain.Terms) { t.Constants.Window++; t.Constants.DormantTicks++ }},
-		"bond":           {lastAgreeing(), func(t *chain.Terms) { t.Constants.Bond-- }},
-		"quota":          {lastAgreeing(), func(t *chain.Terms) { t.Constants.ClaimQuota++ }},
-		"seats":          {lastAgreeing(), func(t *chain.Terms) { t.Constants.Seats++ }},
-		"guest":          {lastAgreeing(), func(t *chain.Terms) { withImage(t, []byte{1}) }},
-		"edition":        {third, func(t *chain.Terms) { t.Constants.Rules++ }},
-		"an old edition": {third, func(t *chain.Terms) { t.Constants.MoveFee++ }},
+		"window":             {lastAgreeing(), func(t *chain.Terms) { t.Constants.Window++; t.Constants.DormantTicks++ }},
+		"bond":               {lastAgreeing(), func(t *chain.Terms) { t.Constants.Bond-- }},
+		"quota":              {lastAgreeing(), func(t *chain.Terms) { t.Constants.ClaimQuota++ }},
+		"seats":              {lastAgreeing(), func(t *chain.Terms) { t.Constants.Seats++ }},
+		"guest":              {lastAgreeing(), func(t *chain.Terms) { withImage(t, []byte{1}) }},
+		"window, with votes": {newest(), func(t *chain.Terms) { t.Constants.Window++; t.Constants.DormantTicks++ }},
+		"bond, with votes":   {newest(), func(t *chain.Terms) { t.Constants.Bond-- }},
+		"quota, with votes":  {newest(), func(t *chain.Terms) { t.Constants.ClaimQuota++ }},
+		"seats, with votes":  {newest(), func(t *chain.Terms) { t.Constants.Seats++ }},
+		"guest, with votes":  {newest(), func(t *chain.Terms) { withImage(t, []byte{1}) }},
+		"edition":            {third, func(t *chain.Terms) { t.Constants.Rules++ }},
+		"an old edition":     {third, func(t *chain.Terms) { t.Constants.MoveFee++ }},
 	} {
 		if _, overlapped := waitAfterSwitch(t, s.from, s.change); overlapped {
 			t.Errorf("%s: both epochs were pending at once", name)
