@@ -51,7 +51,7 @@ That run had no seat that was broken for good, and blaming the cores for both mi
   Stand-ins now prove those pages, as a healthy seat does. Liars can pass them for free, so the leader also asks first the seats that last gave one.
 
 **A wrong guess.** The first limit for a slow seat was twice its lag and the usual wait. The small scenario missed that, with 7.0 s against 6.2. A request can wait for two epochs, each is settled a block after its last vote, and a seat that skips
-an epoch lags by its short grace as well as by what its bucket has regained. The limits were raised by those rules before the full scenario had reached that part, and [later put back](#a-second-reading).
+an epoch lags by its short grace as well as by what its bucket has regained. The limits were raised by those rules before the full scenario had reached that part, and [one was later put back](#a-second-reading).
 
 ## Old scenario files
 
@@ -94,11 +94,14 @@ Each test that had failed on edition 5, and each limit that had been loosened, w
 | A validator that downloads through a record | The test's user signs every move with one expiry, block 170. Three records take longer under votes, so no more epochs closed. | It has both editions. A vote with no inputs no longer counts as a signature, since a seat needs no state for one. |
 | A forced deposit that covers a shortfall | That is rule 3 of [debts](../docs/debts.md#the-rules). A top-up takes its place, under any guest. | A test of each. |
 | A raw guest after the kernel | It is rightly refused, but the reason named `block_fuel`, which nobody had typed (bug 3501). | It says that only a kernel can follow. The test of scratch runs on hourly chains of editions 0 and 5. |
-| `broken-seats-small`, with 7.0 s against 6.2 | Bug 3340 | The limit is 6.2 s again, and the full scenario's is 24.5. |
+| `broken-seats-small`, with 7.0 s against 6.2 | Bug 3340 beside slow seats. Beside a seat that skips, the first limit was wrong. | For slow seats it is 6.2 s again, and 24.5 in the full scenario. For those that skip it stays 8.7 and 34.5. |
 | `bisection-continuous`, with 2 moves due against 16 | On a continuous chain `games_500` did not count the attack's paths, and so waited for the first proofs (bug 3502). | The floor is 16 again. Two runs before the mend had 1 and 6 moves due. |
 
 The first limit for slow seats follows from the rules. A seat that is five blocks slow has its vote in the sixth, which settles the epoch. A request waits for two epochs at most, which is 12 blocks.
-Two simulated runs of the small scenario gave 5.92 and 5.91 s beside slow seats, and 3.87 s beside one that skips. The full scenario was not played again.
+Four simulated runs of the small scenario gave 5.91 to 6.02 s beside slow seats. The full scenario was not played again.
+
+Two of them gave 3.87 s beside the seat that skips, so its limit was put back too. That was a wrong guess: three runs of a later build gave 8.0 s, which is two epochs of 8 blocks.
+The rules allow that: a skipped epoch waits for the short grace of 4 ticks, for the 3 tokens or so that the seat has regained, and for a block. Whether two in a row are skipped depends on when they close.
 
 ## Rehearsing with beacons
 
