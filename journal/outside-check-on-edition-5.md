@@ -31,7 +31,7 @@ Blocks are 400 ms. Each figure is from one run on loopback, on a machine that ot
 | `bad_day`, seed 71209 | 8, half busy | All 417 took one block. **A paused leader seemed to cost 8.9 s;** see below. |
 | the same, with a sender that waits for no answer | 8 | It passed. All 582 took one block. A lost leader cost 0.7 to 1.6 s, and payouts resumed 1.1 and 1.9 s after the power's return. |
 | `broken_seats`, seed 60113 | 8 for two | It passed. The longest wait was the window's 170 blocks. The next 165 withdrawals that were timed took one block, before and after a power cut. |
-| `old_images`, seed 60113 | 8 for two | It passed. A lost block's receipt was refused 0.4 s after the replicas' return. |
+| `old_images`, seed 60113 | 8 for two | It passed. A lost block's receipt was refused from the first second on. |
 
 ## What failed, and whose fault it was
 
@@ -46,7 +46,7 @@ Blocks are 400 ms. Each figure is from one run on loopback, on a machine that ot
 [That model was changed](absentees-and-newcomers.md) after searches with three pending epochs failed, so that a game's window runs from its first claim. **The change is right.**
 
 - I ran the old model again. Four of the first eight searches of `-sweep 1 -pending 3` fail, and I stopped the rest. In the trace that I read, a game ends although the seat has been heard for only three ticks since its first claim.
-- A real game cannot. Entry closes a window after that claim, and the timers on a path count disjoint ticks since then. The assumption in [the rules](../docs/votes.md#what-is-promised) was already worded so.
+- A real game cannot. Entry closes a window after that claim, and the timers on a path count disjoint ticks since then. [The page](../docs/votes.md#what-is-promised) was reworded to match, and now asks less of an honest seat.
 - The failure does not return with more pending epochs. A game exists only under a true claim on each earlier epoch, so from its first claim on no earlier lone lie can keep the seat's vote out. That is an argument, and I searched no more than three.
 - All twelve searches now hold. So do the twelve of `-sweep 1` when a game may empty the seat one tick sooner than the model allows.
 - Every planted error is still caught. One was moved to a smaller size, and is still caught at its old one, in minutes.
