@@ -12,6 +12,9 @@
 
 No rule or limit of theirs changed, and none needed the last release's program.
 
+Each way of founding them was started. On seed 60113, `amended`, `application`, `ninth` and the four old episodes passed. The other chains were not played, but for `upgraded`.
+**That broke P42, P64 and both rules of P103** when I ran it at idle priority on busy cores. The leader waited up to 2.8 s for a core at those times. I take that for the cause, but did not trace P103 further.
+
 ## The new episodes
 
 Teaching the main judge votes and the kernel would have put every theme on the default chain. But its rules for silence, agreements and outages would each have needed a twin.
@@ -31,6 +34,7 @@ Blocks are 400 ms. Each figure is from one run on loopback, on a machine that ot
 | `bad_day`, seed 71209 | 8, half busy | All 417 took one block. **A paused leader seemed to cost 8.9 s;** see below. |
 | the same, with a sender that waits for no answer | 8 | It passed. All 582 took one block. A lost leader cost 0.7 to 1.6 s, and payouts resumed 1.1 and 1.9 s after the power's return. |
 | `broken_seats`, seed 60113 | 8 for two | It passed. The longest wait was the window's 170 blocks. The next 165 withdrawals that were timed took one block, before and after a power cut. |
+| `broken_seats`, seed 71209, with the added sender | shared, at idle priority | **Failed.** The wait was 190 blocks. The buckets ran out after just 170 ticks, but the leader was starved, and 20 blocks were no ticks. The rule counts blocks, and stays as it is. |
 | `old_images`, seed 60113 | 8 for two | It passed. A lost block's receipt was refused from the first second on. |
 
 ## What failed, and whose fault it was
