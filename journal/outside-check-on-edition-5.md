@@ -13,7 +13,8 @@
 No rule or limit of theirs changed, and none needed the last release's program.
 
 Each way of founding them was started. On seed 60113, `amended`, `application`, `ninth` and the four old episodes passed. The other chains were not played, but for `upgraded`.
-**That broke P42, P64 and both rules of P103** when I ran it at idle priority on busy cores. The leader waited up to 2.8 s for a core at those times. I take that for the cause, but did not trace P103 further.
+**That broke P42, P64 and both rules of P103** when I ran it at idle priority on busy cores. The leader waited up to 2.8 s for a core at those times. On three cores of its own, with the same seed, those of P64 and P103 held.
+**But P42 broke again, and P76 did,** with a median error of 30 blocks in the forecasts. The leader again waited for a core when blocks were late. P76 is not traced, and this chain has yet to pass on these rules.
 
 ## The new episodes
 
