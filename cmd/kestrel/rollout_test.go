@@ -136,18 +136,20 @@ func (r *rollout) keepWithdrawing(name string) (stop func()) {
 
 // moveToEdition5 follows the runbook's page of that name, while another user withdraws. A continuous chain gets the kernel.
 func (r *rollout) moveToEdition5(preset chain.Preset) {
-	flags := "--set rules=5"
+	flags, shown := "--set rules=5", []string{"rules goes from 0 to 5"}
 	if preset == chain.Continuous {
-		r.fail("kestrel amend propose a.json --kernel", "window must be at least")
-		flags = "--kernel --set window=80"
+		r.fail("kestrel amend propose a.json --kernel --set window=51", "window must be at least")
+		flags, shown = "--kernel", []string{"rules goes from 4 to 5", "window goes from 50 to 67"}
 	}
 	stop := r.keepWithdrawing("amending")
 	r.run("kestrel amend propose a.json " + flags)
-	r.run("kestrel amend show a.json", "rules goes from 4 to 5")
+	r.run("kestrel amend show a.json | tee a.txt", shown...)
 	r.run("kestrel amend sign a.json --key authority.key; kestrel amend announce a.json")
 	r.run(`until [ "$(kestrel status --json | jq -r .constants.rules)" = 5 ]; do sleep 0.1; done`)
 	stop()
 	if preset == chain.Continuous {
+		changed := r.run(`sed -nE '/^ *rules /d; s/^ *([a-z_]+) goes from .* to ([0-9]+)\.$/"\1=\2"/p' a.txt | paste -sd,`)
+		r.restart(r.chain.Providers[0], fmt.Sprintf(`approved_guests = [%s]\napproved_constants = [%s]\n`, r.run("jq .terms.guest a.json"), changed))
 		must(r.t, os.WriteFile(filepath.Join(r.dir, "loop.app"), samples.Loop(), 0o600))
 		r.fail(`kestrel call --app "$(kestrel app deploy loop.app --json | jq -r .id)" --allowance 5000 --limit 1.00`, "fuel")
 		r.run("kestrel status --json | jq -e '.constants.vote_ticks | tonumber > 0'")
