@@ -833,3 +833,9 @@ The golden tests that amend a chain spend their time in the notice and in severa
 | `TestGoldenClustersFinishTheirDisputes` | It waits for each daemon to be ready at the end, where it asked once, with a limit of 2 s. That had failed once on starved cores. |
 | `TestReplaysCostNoMemoryForEachPendingEpoch` | It cuts its cache to the former 1,024 stretches, so that its first epochs still fill that. |
 | `sdk/test/kernel.test.js`, and the wallet page's call | An estimated allowance was at least 16,384. The first now wants a quarter to a half more than the dry run's, and the second takes four digits too. |
+
+## The move of a stored chain to edition 5
+
+`TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition` failed in its new last part, for three mistakes of its own. It expected an hourly chain of `fb3032d8` to have edition 4, where that has 0.
+It expected `propose` to refuse a short window that it now lengthens, so it now checks both that and the refusal of a short one that is typed. And it left out the runbook's step in which a provider approves the new terms.
+Its limit for a hang went from 8 to 15 minutes, since it takes 3 on three cores.

@@ -79,7 +79,7 @@ func refuses(why string) string {
 
 // foundWith has a program found a chain of five replicas, and run every daemon. It is also the terminal's kestrel.
 func foundWith(t *testing.T, program string, preset chain.Preset) *rollout {
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute) // It only ends a test that is stuck.
 	t.Cleanup(cancel)
 	var ports cluster.Ports
 	t.Cleanup(ports.Release)
