@@ -82,7 +82,7 @@ func (t *Terms) Repairs(old *Terms) bool {
 	c := old.Constants
 	c.Rules = t.Constants.Rules
 	if c.Voting() && !old.Constants.Voting() {
-		c = c.rememberedForVotes()
+		c = c.WithWindowForVotes()
 	}
 	repaired := *old
 	repaired.Follows, repaired.Constants, repaired.WriteOff = t.Follows, c, t.WriteOff

@@ -40,16 +40,22 @@ func TestAChainOfOver400SeatsCanReachEdition5(t *testing.T) {
 	bug.Errorf("it can neither keep its seats nor give any up")
 }
 
-func TestTheWindowForVotesIsSoughtOnceForEachChain(t *testing.T) { // bug 3522
-	for _, budget := range []uint64{10, 167, 10} {
+// The ledger asks this for each top-up that it refuses. Allocations stand for the work, since each window that is tried makes some.
+func TestTellingARepairCostsNoMoreOnATightChain(t *testing.T) {
+	bug := known.Bug(t, 3522)
+	cost := func(budget uint64) float64 {
 		old := &Terms{Constants: ReferenceContinuousOf(ProgressRules)}
 		old.Constants.CensorshipBudget = budget
 		next := &Terms{Constants: old.Constants, WriteOff: []Key{{1}}}
 		next.Constants.Rules = KnownRules
 		next.Constants = next.Constants.WithWindowForVotes()
-		repairs, first := next.Repairs(old), lastFit.Load()
-		if !repairs || !next.Repairs(old) || first == nil || first != lastFit.Load() {
-			t.Errorf("with a budget of %d, the terms are no repair, or the window is sought twice", budget)
-		}
+		return testing.AllocsPerRun(5, func() {
+			if !next.Repairs(old) {
+				t.Fatalf("with a budget of %d, the terms are no repair", budget)
+			}
+		})
+	}
+	if roomy, tight := cost(10), cost(167); tight > 2*roomy {
+		bug.Errorf("it makes %.0f allocations, and %.0f on a chain with room", tight, roomy)
 	}
 }

@@ -27,3 +27,5 @@ A longer window for a grace of 30 would be kinder, but is a change of the rule, 
 - **3380.** The window is sought only for terms of edition 5, so no older block replays otherwise. No amendment can change the length of the notice.
 - **3420.** Under the kernel, images with memory are noticed by the blocks' time, which a leader's clock alone cannot move ahead. The page now says so.
 - **Go.** Of 21 programs run beside their native builds, four showed 3520. Fifteen agreed, with closures, generic type assertions, switches, unaligned copies and panics. One overflowed the kernel's stack, and `defer` was refused.
+
+**The fix of 3522 was taken back, and that bug is open.** It kept the answer in a global variable, and the test that holds the rules to pure imports rightly refused that. The ledger should work out once, at an announcement and when it reads a snapshot, whether the terms are a repair.
