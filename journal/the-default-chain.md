@@ -118,3 +118,21 @@ A beacon that echoes within 2 ms may share the uplink, so it did not count. On o
 On crowded cores `amend` twice burnt 6 bonds, where it expects 8: its liars were too late for the first epoch of the new guest. Their lie in the epoch before had emptied their buckets, so the honest seat alone settled the next, one block after its close.
 In two runs that passed, their claim came in the same block as the true one. The product was right, and the drill's attack had not happened.
 The scenario now has a seat that votes 1.5 s late from then on, which gives the liars seven more blocks. Its limits are unchanged.
+
+## The two whole runs of `broken-seats`
+
+The second was of `3aa9c456`, after bug 3340 was mended, on eight cores of its own. It kept every limit, and [the results](../docs/results.md#the-default-chain) have its waits.
+The first was on three crowded cores, before that fix. It missed its limits for slow seats and for the peak. The rows marked * are from a run of only those parts, with 100,000 accounts, on eight quiet cores.
+
+| while | median, s | p99, s | longest, s |
+|---|---|---|---|
+| every seat votes | 3.0 | 4.0 | 4.0 |
+| 70 seats break together | 295.9 | 598.8 | 602.0 |
+| five skip an epoch every 10 s | 7.2 | 15.9 | 16.3 |
+| five are 10 s slow, and then five crash in a loop | 17.9 | 27.8 | 28.0 |
+| five are 10 s slow * | 16.0 | 23.8 | 24.0 |
+| seats leave and join, and users ask for 1,000 a second | 7.2 | 10.8 | 11.4 |
+| the same * | 3.1 | 4.0 | 4.1 |
+| the leader is killed at that peak | 4.8 | 7.8 | 10.3 |
+| the same * | 3.1 | 4.1 | 4.2 |
+| 65 seats are still broken | 3.1 | 4.1 | 4.2 |
