@@ -44,22 +44,22 @@ func (p Position) Compare(q Position) int {
 // Position is the event's place in its feed.
 func (e *Event) Position() Position { return PositionOf(e.Cursor) }
 
-// Stamp tells a block from any other that has had its height. The genesis has the zero Stamp.
-type Stamp struct {
+// BlockTag tells a block from any other that has had its height. The genesis has the zero BlockTag.
+type BlockTag struct {
 	Time uint64 // That of its header, in Unix milliseconds.
 	Era  uint64
 }
 
-// Cursor names a position in the stamp's block.
-func (s Stamp) Cursor(p Position) string {
-	if s == (Stamp{}) {
+// Cursor names a position in the block tag's block.
+func (s BlockTag) Cursor(p Position) string {
+	if s == (BlockTag{}) {
 		return p.Cursor()
 	}
 	return fmt.Sprintf("%d-%d-%d-%d", p.Height, p.Index, s.Time, s.Era)
 }
 
 // Place gives an event its cursor, in both of the fields that hold it.
-func (e *Event) Place(p Position, block Stamp) {
+func (e *Event) Place(p Position, block BlockTag) {
 	e.Cursor = block.Cursor(p)
 	e.Resume = e.Cursor
 }
@@ -80,19 +80,19 @@ func (f *FeedResponse) EraAt(height uint64) (era uint64) {
 // ErrBadCursor is the error for a text that no feed of the chain can have given.
 var ErrBadCursor = errors.New("cursor must come from this chain's feed, or be the height of one of its blocks")
 
-// ParseCursor reads HEIGHT, HEIGHT-INDEX or HEIGHT-INDEX-TIME-ERA. The first two have the zero Stamp, and are called bare.
-func ParseCursor(cursor string) (Position, Stamp, error) {
+// ParseCursor reads HEIGHT, HEIGHT-INDEX or HEIGHT-INDEX-TIME-ERA. The first two have the zero BlockTag, and are called bare.
+func ParseCursor(cursor string) (Position, BlockTag, error) {
 	numbers := [4]uint64{1: EndOfBlock}
 	parts := strings.SplitN(cursor, "-", len(numbers))
 	for i, part := range parts {
 		var err error
 		if numbers[i], err = strconv.ParseUint(part, 10, 64); err != nil {
-			return Position{}, Stamp{}, ErrBadCursor
+			return Position{}, BlockTag{}, ErrBadCursor
 		}
 	}
 	p := Position{numbers[0], numbers[1]}
 	if len(parts) == 3 || p.Index > EndOfBlock || p.Height == 0 && len(parts) > 1 {
-		return Position{}, Stamp{}, ErrBadCursor
+		return Position{}, BlockTag{}, ErrBadCursor
 	}
-	return p, Stamp{Time: numbers[2], Era: numbers[3]}, nil
+	return p, BlockTag{Time: numbers[2], Era: numbers[3]}, nil
 }

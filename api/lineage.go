@@ -24,9 +24,9 @@ type Lineage []Run
 
 // BlockName is what a cursor, a receipt or a stored file says of a block.
 type BlockName struct {
-	Height uint64
-	Stamp         // It is zero for a bare height.
-	Began  uint64 // This is the time at which the block's run began, or 0 if that was not said.
+	Height   uint64
+	BlockTag        // It is zero for a bare height.
+	Began    uint64 // This is the time at which the block's run began, or 0 if that was not said.
 }
 
 // Standing says whether a history has a block.
@@ -46,9 +46,9 @@ func (l Lineage) Has(b BlockName) Standing {
 		return Stands
 	case len(l) == 0:
 		return Unknown
-	case b.Stamp == Stamp{} && b.Height <= l.Unbroken():
+	case b.BlockTag == BlockTag{} && b.Height <= l.Unbroken():
 		return Stands
-	case b.Stamp == Stamp{}:
+	case b.BlockTag == BlockTag{}:
 		return Unknown
 	}
 	switch r := l.RunAt(b.Height); {

@@ -36,7 +36,7 @@ func (restoredLedger) History(_ context.Context, request *api.HistoryRequest) (*
 		return &api.HistoryResponse{}, nil
 	case at.Height == 850:
 		return nil, (&api.Unplaced{BackTo: "800", Height: 800}).Refusal()
-	case stamp == api.Stamp{}:
+	case stamp == api.BlockTag{}:
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("no such block"))
 	}
 	return &api.HistoryResponse{Undone: &api.Undone{BackTo: "800", Height: 800}}, nil

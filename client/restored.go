@@ -39,8 +39,8 @@ func (c *Client) whyBehind(ctx context.Context, r replica, began landmarks, seen
 	if err != nil || answer.Height >= seen {
 		return errBehind
 	}
-	_, stamp, _ := api.ParseCursor(answer.Cursor)
-	c.sawEra(stamp.Era)
+	_, blockTag, _ := api.ParseCursor(answer.Cursor)
+	c.sawEra(blockTag.Era)
 	c.Forget()
 	return ErrRestored
 }

@@ -61,10 +61,10 @@ func checkHistory(statement, recent map[string]string) error {
 func standingOfNamed(statement map[string]string, own, now api.Lineage, eraNow uint64) api.Standing {
 	// It may be the later of the two. Its history then goes on from the other's last run, which has ended since.
 	ownLast, last := own[len(own)-1], now[len(now)-1]
-	if ownLast.First > last.First && own.Has(api.BlockName{Height: last.First, Stamp: api.Stamp{Time: last.Began}}) == api.Stands {
+	if ownLast.First > last.First && own.Has(api.BlockName{Height: last.First, BlockTag: api.BlockTag{Time: last.Began}}) == api.Stands {
 		return api.Stands
 	}
-	block := api.BlockName{Height: number(statement["block_height"]), Stamp: api.Stamp{Time: number(statement["block_time"])}}
+	block := api.BlockName{Height: number(statement["block_height"]), BlockTag: api.BlockTag{Time: number(statement["block_time"])}}
 	if run := own.RunAt(block.Height); run.First == 1 || run != own[0] {
 		block.Began = run.Began
 	}
@@ -88,7 +88,7 @@ func standingOfUnnamed(statement map[string]string, now api.Lineage) api.Standin
 		}
 		height, from := number(statement[event+"_height"]), uint64(second.UnixMilli())
 		at := func(unixMillis uint64) api.Standing {
-			return now.Has(api.BlockName{Height: height, Stamp: api.Stamp{Time: unixMillis}})
+			return now.Has(api.BlockName{Height: height, BlockTag: api.BlockTag{Time: unixMillis}})
 		}
 		// The block was made at some time in that second, which may also hold the start or the end of its height's run.
 		began := min(max(now.RunAt(height).Began, from), from+999)

@@ -24,9 +24,9 @@ import (
 
 // callFlood calls one replica as fast as the kernel will let it, and waits for no reply.
 type callFlood struct {
-	to           unix.SockaddrInet4
-	badged       []atomic.Pointer[[]byte] // These are knocks with the badges of the attacker's own seats.
-	calls, hails atomic.Int64
+	to                   unix.SockaddrInet4
+	withToken            []atomic.Pointer[[]byte] // These are initiations with the admission tokens of the attacker's own seats.
+	calls, tokenRequests atomic.Int64
 }
 
 // hangUp sends a packet from one of 65,536 hosts, or from the honest seat's, and resets the connection. A failure only weakens the flood.
@@ -51,29 +51,29 @@ func (f *callFlood) asStrangers(ctx context.Context) {
 
 func (f *callFlood) asSeats(ctx context.Context) {
 	for i := 0; ctx.Err() == nil; i++ {
-		f.hangUp(nil, *f.badged[i%len(f.badged)].Load())
+		f.hangUp(nil, *f.withToken[i%len(f.withToken)].Load())
 	}
 }
 
-func (f *callFlood) withHails(ctx context.Context) {
+func (f *callFlood) withTokenRequests(ctx context.Context) {
 	socket := must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 9, 0, 1)}))
 	defer socket.Close()
-	hail := make([]byte, seatwire.HailSize)
-	for copy(hail, *f.badged[0].Load()); ctx.Err() == nil; f.hails.Add(1) {
-		_, _ = socket.WriteToUDPAddrPort(hail, netip.AddrPortFrom(netip.AddrFrom4(f.to.Addr), uint16(f.to.Port)))
+	tokenRequest := make([]byte, seatwire.TokenRequestSize)
+	for copy(tokenRequest, *f.withToken[0].Load()); ctx.Err() == nil; f.tokenRequests.Add(1) {
+		_, _ = socket.WriteToUDPAddrPort(tokenRequest, netip.AddrPortFrom(netip.AddrFrom4(f.to.Addr), uint16(f.to.Port)))
 	}
 }
 
-// keepBadge keeps one of the flood's badges good.
-func (f *callFlood) keepBadge(ctx context.Context, i int, caller *seatwire.Caller, addr string) {
+// keepAdmissionToken keeps one of the flood's admission tokens good.
+func (f *callFlood) keepAdmissionToken(ctx context.Context, i int, caller *seatwire.Caller, addr string) {
 	for wait.For(ctx, time.Second) {
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		if conn, err := caller.Call(brief, addr, seatwire.Fetch); err == nil {
 			conn.Close()
 		}
 		cancel()
-		knock, _ := caller.Knock(addr, seatwire.Play)
-		f.badged[i].Store(&knock)
+		initiation, _ := caller.Initiation(addr, seatwire.Play)
+		f.withToken[i].Store(&initiation)
 	}
 }
 
@@ -81,18 +81,18 @@ func (f *callFlood) keepBadge(ctx context.Context, i int, caller *seatwire.Calle
 func (x *target) flood(seats int) *callFlood {
 	addr := x.seatPorts[0]
 	to := netip.MustParseAddrPort(addr)
-	f := &callFlood{to: unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}, badged: make([]atomic.Pointer[[]byte], seats-1)}
+	f := &callFlood{to: unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}, withToken: make([]atomic.Pointer[[]byte], seats-1)}
 	ctx, stop := context.WithCancel(x.ctx)
 	var running sync.WaitGroup
 	x.Cleanup(func() { stop(); running.Wait() })
-	for i := range f.badged {
+	for i := range f.withToken {
 		caller := x.caller(1 + i)
 		must(caller.Call(ctx, addr, seatwire.Fetch)).Close()
-		knock, _ := caller.Knock(addr, seatwire.Play)
-		f.badged[i].Store(&knock)
-		running.Go(func() { f.keepBadge(ctx, i, caller, addr) })
+		initiation, _ := caller.Initiation(addr, seatwire.Play)
+		f.withToken[i].Store(&initiation)
+		running.Go(func() { f.keepAdmissionToken(ctx, i, caller, addr) })
 	}
-	for _, part := range []func(context.Context){f.asStrangers, f.asStrangers, f.asStrangers, f.asSeats, f.asSeats, f.withHails, f.withHails} {
+	for _, part := range []func(context.Context){f.asStrangers, f.asStrangers, f.asStrangers, f.asSeats, f.asSeats, f.withTokenRequests, f.withTokenRequests} {
 		running.Go(func() { part(ctx) })
 	}
 	return f
@@ -129,35 +129,35 @@ func (x *target) admittedOn(what string, fresh func() *seatwire.Caller, counts f
 	return times
 }
 
-// knockedInSYN reports whether a connection is the one that showed its badge in its SYN. One that carried a copy of the knock is not.
-func knockedInSYN(conn *seatwire.Conn) (yes bool) {
+// initiatedInSYN reports whether a connection is the one that showed its admission token in its SYN. One that carried a copy of the initiation is not.
+func initiatedInSYN(conn *seatwire.Conn) (yes bool) {
 	_ = must(conn.Conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) { // After a failure the call does not count.
 		yes = must(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT)) == 1
 	})
 	return yes
 }
 
-// dropsFalseBadge puts a false badge in a SYN, and reports whether the replica's kernel has left that unanswered. TCP repeats it only after a second.
-func (f *callFlood) dropsFalseBadge(ctx context.Context) bool {
+// dropsFalseAdmissionToken puts a false admission token in a SYN, and reports whether the replica's kernel has left that unanswered. TCP repeats it only after a second.
+func (f *callFlood) dropsFalseAdmissionToken(ctx context.Context) bool {
 	fd := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
 	defer unix.Close(fd)
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
 	to := f.to
-	_ = unix.Sendto(fd, make([]byte, seatwire.KnockSize), unix.MSG_FASTOPEN, &to) // After a failure no SYN is waiting.
+	_ = unix.Sendto(fd, make([]byte, seatwire.InitiationSize), unix.MSG_FASTOPEN, &to) // After a failure no SYN is waiting.
 	wait.For(ctx, 50*time.Millisecond)
 	return must(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)).State == unix.BPF_TCP_SYN_SENT
 }
 
-// checkBadgesNeeded is the control. The flood must keep out half of the calls whose badge is false.
-func (x *target) checkBadgesNeeded(f *callFlood) {
+// checkAdmissionTokensNeeded is the control. The flood must keep out half of the calls whose admission token is false.
+func (x *target) checkAdmissionTokensNeeded(f *callFlood) {
 	const calls = 40
 	keptOut := 0
 	for range calls {
-		if f.dropsFalseBadge(x.ctx) {
+		if f.dropsFalseAdmissionToken(x.ctx) {
 			keptOut++
 		}
 	}
-	x.Logf("a call with a false badge was kept out %d times of %d", keptOut, calls)
+	x.Logf("a call with a false admission token was kept out %d times of %d", keptOut, calls)
 	if keptOut < calls/2 {
 		x.Fatal("the flood is too weak to show anything")
 	}
@@ -186,14 +186,14 @@ func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 	x := newTarget(t, "--dishonest="+strconv.Itoa(seats), "--providers=0", "--set=block_time=250ms", "--set=trace_bits=18")
 	f, began := x.flood(seats), time.Now()
 	getsIn := func(what string, fresh func() *seatwire.Caller) {
-		// One call may meet a change of the salt. Copies of a knock could hide a badge that does not work, so they do not count.
-		if x.admittedOn(what, fresh, knockedInSYN) < 9 {
+		// One call may meet a change of the salt. Copies of an initiation could hide an admission token that does not work, so they do not count.
+		if x.admittedOn(what, fresh, initiatedInSYN) < 9 {
 			t.Errorf("%s was kept out", what)
 		}
 	}
 	getsIn("a seat that has never called", func() *seatwire.Caller { return x.caller(0) })
 	x.awaitFullQueue()
-	x.checkBadgesNeeded(f)
+	x.checkAdmissionTokensNeeded(f)
 
 	// The second seat's key has been in the attacker's hands, and its lobby is full.
 	owner, next := attack.Secret(1, 1), attack.Secret(1, seats)
@@ -211,19 +211,19 @@ func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 	x.awaitBlocks(2)
 	getsIn("a seat at a replica that has just started", func() *seatwire.Caller { return x.caller(0) })
 	seconds := time.Since(began).Seconds()
-	t.Logf("%.0f calls and %.0f hails a second", float64(f.calls.Load())/seconds, float64(f.hails.Load())/seconds)
+	t.Logf("%.0f calls and %.0f token requests a second", float64(f.calls.Load())/seconds, float64(f.tokenRequests.Load())/seconds)
 }
 
-// The seat's path drops its hails, so it has no badge to show. It is held to the same limit as the seats that have one.
-func TestAFloodOfCallsCannotKeepOutASeatWhoseHailsAreDropped(t *testing.T) {
+// The seat's path drops its token requests, so it has no admission token to show. It is held to the same limit as the seats that have one.
+func TestAFloodOfCallsCannotKeepOutASeatWhoseTokenRequestsAreDropped(t *testing.T) {
 	needs.Time(t)
 	const seats = 20
 	x := newTarget(t, "--dishonest="+strconv.Itoa(seats), "--providers=0", "--set=block_time=250ms", "--set=trace_bits=18")
 	x.flood(seats)
 	x.awaitBlocks(4)
-	times := x.admitted("a seat whose hails are dropped", func() *seatwire.Caller {
+	times := x.admitted("a seat whose token requests are dropped", func() *seatwire.Caller {
 		caller := x.caller(0)
-		caller.Dial = seatwire.DialTCP // This is how it calls when no hail is answered.
+		caller.Dial = seatwire.DialTCP // This is how it calls when no token request is answered.
 		return caller
 	})
 	if times < 9 {

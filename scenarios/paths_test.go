@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// meddling is what someone on the path does with a connection, once he has passed its knock on.
+// meddling is what someone on the path does with a connection, once he has passed its initiation on.
 type meddling func(ctx context.Context, seat, replica net.Conn)
 
 func swallowBackings(_ context.Context, seat, replica net.Conn) {
@@ -68,13 +68,13 @@ func (x *target) meddle(addr string, how meddling, spared ...seatwire.Purpose) s
 					return
 				}
 				defer replica.Close()
-				knock := make([]byte, seatwire.MaxFirstPacket)
-				n, err := io.ReadAtLeast(seat, knock, seatwire.KnockSize)
+				initiation := make([]byte, seatwire.MaxFirstPacket)
+				n, err := io.ReadAtLeast(seat, initiation, seatwire.InitiationSize)
 				if err != nil {
 					return
 				}
-				_, _ = replica.Write(knock[:n]) // The next read sees any failure.
-				if slices.Contains(spared, seatwire.Purpose(knock[1])) {
+				_, _ = replica.Write(initiation[:n]) // The next read sees any failure.
+				if slices.Contains(spared, seatwire.Purpose(initiation[1])) {
 					go func() { _, _ = io.Copy(replica, seat) }()
 					_, _ = io.Copy(seat, replica)
 					return

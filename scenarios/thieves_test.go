@@ -76,13 +76,13 @@ func (x *target) awaitBlocks(n uint64) {
 	}
 }
 
-// caller knocks in the name of one of the devnet's dishonest seats.
+// caller initiations in the name of one of the devnet's dishonest seats.
 func (x *target) caller(number int) *seatwire.Caller {
 	return seatwire.NewCaller(attack.Secret(1, number), x.genesis.ID(), x.genesis.Authority)
 }
 
-// keepKnocking sends a first packet, and calls again as soon as it is turned away.
-func keepKnocking(ctx context.Context, dialer *net.Dialer, addr string, packet []byte, pause time.Duration, sent func()) {
+// keepInitiating sends a first packet, and calls again as soon as it is turned away.
+func keepInitiating(ctx context.Context, dialer *net.Dialer, addr string, packet []byte, pause time.Duration, sent func()) {
 	for wait.For(ctx, pause) {
 		if conn, err := dialer.DialContext(ctx, "tcp", addr); err == nil {
 			stop := context.AfterFunc(ctx, func() { conn.Close() })
@@ -96,23 +96,23 @@ func keepKnocking(ctx context.Context, dialer *net.Dialer, addr string, packet [
 	}
 }
 
-// crowdOut keeps thousands of hosts calling at an address. The dearest packet is a false knock
+// crowdOut keeps thousands of hosts calling at an address. The dearest packet is a false initiation
 // in a seat's name, so most send that. The rest send half of one, or nothing, and so hold their connections.
-func crowdOut(ctx context.Context, running *sync.WaitGroup, addr string, knock []byte, calls *atomic.Int64) {
+func crowdOut(ctx context.Context, running *sync.WaitGroup, addr string, initiation []byte, calls *atomic.Int64) {
 	for i := range 2200 {
 		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(i/250), byte(1+i%250))}}
-		packet := knock[:len(knock)*min(i%8, 2)/2]
-		running.Go(func() { keepKnocking(ctx, dialer, addr, packet, 20*time.Millisecond, func() { calls.Add(1) }) })
+		packet := initiation[:len(initiation)*min(i%8, 2)/2]
+		running.Go(func() { keepInitiating(ctx, dialer, addr, packet, 20*time.Millisecond, func() { calls.Add(1) }) })
 	}
 }
 
-// falseKnock carries the ticket that a replica expects of a seat, so that the replica has to check its MAC.
-func (x *target) falseKnock(number int, addr string) []byte {
+// falseInitiation carries the ticket that a replica expects of a seat, so that the replica has to check its MAC.
+func (x *target) falseInitiation(number int, addr string) []byte {
 	caller := x.caller(number)
 	must(caller.Call(x.ctx, addr, seatwire.Play)).Close()
-	knock, _ := caller.Knock(addr, seatwire.Play)
-	knock[len(knock)-1]++
-	return knock
+	initiation, _ := caller.Initiation(addr, seatwire.Play)
+	initiation[len(initiation)-1]++
+	return initiation
 }
 
 // No replica has seen the validator's address, as is so when it moves or they restart.
@@ -136,13 +136,13 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	flooding, stop := context.WithCancel(x.ctx)
 	defer running.Wait()
 	defer stop()
-	var knocks [][]byte
+	var initiations [][]byte
 	for _, addr := range x.seatPorts {
-		knocks = append(knocks, x.falseKnock(1, addr))
+		initiations = append(initiations, x.falseInitiation(1, addr))
 	}
 	began := time.Now()
 	for i, addr := range x.seatPorts {
-		crowdOut(flooding, &running, addr, knocks[i], &calls)
+		crowdOut(flooding, &running, addr, initiations[i], &calls)
 	}
 	x.awaitBlocks(12)
 

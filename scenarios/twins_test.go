@@ -14,13 +14,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-// Two validators share a key. He holds all the paths of one, and four of the other's. The held one gives him knocks for
+// Two validators share a key. He holds all the paths of one, and four of the other's. The held one gives him initiations for
 // the replica on the sound path, and he spends each, to use up the seat's calls there.
 func TestWhoeverHoldsOneTwinCannotKeepTheOtherFromItsSoundPath(t *testing.T) {
 	needs.Time(t)
 	const block = 500 * time.Millisecond
 	redial := seatwire.TimingOf(block).Redial
-	for name, spends := range map[string]bool{"control, he only blocks the paths": false, "he spends the knocks": true} {
+	for name, spends := range map[string]bool{"control, he only blocks the paths": false, "he spends the initiations": true} {
 		t.Run(name, func(t *testing.T) {
 			x := newTarget(t, ticketConstants(block)...)
 			leader := int(must(x.ledger.Replica(x.ctx)).Leader - 1)
@@ -30,9 +30,9 @@ func TestWhoeverHoldsOneTwinCannotKeepTheOtherFromItsSoundPath(t *testing.T) {
 			var kept atomic.Pointer[[]byte]
 			var spent atomic.Int64
 			spendKept := func() {
-				knock := kept.Swap(nil)
-				if spends && knock != nil {
-					spend(x.seatPorts[sound], *knock)
+				initiation := kept.Swap(nil)
+				if spends && initiation != nil {
+					spend(x.seatPorts[sound], *initiation)
 					spent.Add(1)
 				}
 			}
@@ -64,7 +64,7 @@ func TestWhoeverHoldsOneTwinCannotKeepTheOtherFromItsSoundPath(t *testing.T) {
 			defer func() { _, _ = twin.Process.Kill(), twin.Wait() }()
 			x.awaitBlocks(4)
 			x.truthWins(t, ports, 4)
-			t.Logf("he spent %d knocks", spent.Load())
+			t.Logf("he spent %d initiations", spent.Load())
 		})
 	}
 }

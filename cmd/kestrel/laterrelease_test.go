@@ -117,7 +117,7 @@ func TestAReplicaRefusesWhatALaterReleaseHasStoredAndLeavesItWhole(t *testing.T)
 
 func TestAReleaseWithOtherVersionsOfTheWiresIsRolledOutAllAtOnce(t *testing.T) {
 	needs.Time(t)
-	later := buildRelease(t, edit{"replica/consensus/network.go", `"kestrel-stream/`, "${0}9"}, raised("access/seatwire/knock.go", `\tversion += `))
+	later := buildRelease(t, edit{"replica/consensus/network.go", `"kestrel-stream/`, "${0}9"}, raised("access/seatwire/initiation.go", `\tversion += `))
 	r, _ := startRollout(t)
 
 	// The runbook forbids one at a time here, and this is why: the first replica never rejoins.

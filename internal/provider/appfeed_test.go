@@ -23,7 +23,7 @@ type quietWorld struct{ archivedWorld }
 
 func (s quietWorld) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
 	b := s.world.blocks[len(s.world.blocks)-1]
-	cursor := api.Stamp{Time: uint64(b.Time)}.Cursor(api.Position{Height: b.Height, Index: api.EndOfBlock})
+	cursor := api.BlockTag{Time: uint64(b.Time)}.Cursor(api.Position{Height: b.Height, Index: api.EndOfBlock})
 	return &api.FeedResponse{Height: b.Height, Floor: s.world.floor, Cursor: cursor, CustomGuest: true}, nil
 }
 
@@ -32,7 +32,7 @@ func (s quietWorld) History(_ context.Context, r *api.HistoryRequest) (*api.Hist
 	if r.At > 0 {
 		b = s.world.blocks[r.At-1]
 	}
-	return &api.HistoryResponse{Height: s.world.ledger.Height(), Cursor: api.Stamp{Time: uint64(b.Time)}.Cursor(api.Position{Height: b.Height, Index: api.EndOfBlock})}, nil
+	return &api.HistoryResponse{Height: s.world.ledger.Height(), Cursor: api.BlockTag{Time: uint64(b.Time)}.Cursor(api.Position{Height: b.Height, Index: api.EndOfBlock})}, nil
 }
 
 func (s quietWorld) Account(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {

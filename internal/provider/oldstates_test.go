@@ -126,7 +126,7 @@ func (s rememberingWorld) History(ctx context.Context, r *api.HistoryRequest) (*
 	switch at, stamp, _ := api.ParseCursor(r.Cursor); {
 	case r.Cursor == "":
 		return s.forgetfulWorld.History(ctx, r)
-	case stamp == api.Stamp{} && at.Index == api.EndOfBlock:
+	case stamp == api.BlockTag{} && at.Index == api.EndOfBlock:
 		return s.bare()
 	}
 	return s.named()

@@ -60,7 +60,7 @@ func TestGivesNoUndoneVerdictThoughBothHistoriesReachOneState(t *testing.T) {
 func (s servedWorld) History(_ context.Context, r *api.HistoryRequest) (*api.HistoryResponse, error) {
 	head := s.world.ledger.Height()
 	b := s.world.blocks[cmp.Or(r.At, head)-1]
-	return &api.HistoryResponse{Height: head, Cursor: api.Stamp{Time: uint64(b.Time)}.Cursor(api.Position{Height: b.Height})}, nil
+	return &api.HistoryResponse{Height: head, Cursor: api.BlockTag{Time: uint64(b.Time)}.Cursor(api.Position{Height: b.Height})}, nil
 }
 
 // Bug 2362.

@@ -16,23 +16,23 @@ type agenda struct {
 	recorded uint64
 	state    chain.StateRoot // This is the recorded one.
 	open     chain.Inbox
-	// annals go back from the newest confirmed epoch, with no gap. The head has the first, and the others are parts.
-	annals []parts.Annal
+	// epoch headers go back from the newest confirmed epoch, with no gap. The head has the first, and the others are parts.
+	epochHeaders []parts.EpochHeader
 }
 
 func agendaOf(h seatwire.Head) agenda {
 	a := agenda{Settlement: h.Settlement, recorded: h.Standing.RecordedEpoch(), state: h.Standing.State, open: h.Standing.Open}
 	if a.Confirmed > 0 && a.Latest.Inbox.Epoch == a.Confirmed {
-		a.annals = []parts.Annal{{Start: a.Latest.Start, Inbox: a.Latest.Inbox, Before: a.Before}}
+		a.epochHeaders = []parts.EpochHeader{{Start: a.Latest.Start, Inbox: a.Latest.Inbox, Before: a.Before}}
 	}
 	return a
 }
 
-func (a agenda) annal(epoch uint64) (_ parts.Annal, known bool) {
-	if epoch > a.Confirmed || a.Confirmed-epoch >= uint64(len(a.annals)) {
-		return parts.Annal{}, false
+func (a agenda) epochHeader(epoch uint64) (_ parts.EpochHeader, known bool) {
+	if epoch > a.Confirmed || a.Confirmed-epoch >= uint64(len(a.epochHeaders)) {
+		return parts.EpochHeader{}, false
 	}
-	return a.annals[a.Confirmed-epoch], true
+	return a.epochHeaders[a.Confirmed-epoch], true
 }
 
 // end returns the root of the state after a confirmed epoch.
@@ -43,7 +43,7 @@ func (a agenda) end(epoch uint64) (root chain.StateRoot, known bool) {
 	case a.Confirmed:
 		return a.Latest.End, true
 	}
-	next, known := a.annal(epoch + 1)
+	next, known := a.epochHeader(epoch + 1)
 	return next.Start, known
 }
 
@@ -64,8 +64,8 @@ func (a agenda) inputs(epoch uint64) (_ inputs, known bool) {
 		e := a.Pending[epoch-a.Confirmed-1]
 		return inputs{start, e.Inbox, e.Terms}, true
 	}
-	annal, known := a.annal(epoch)
-	return inputs{annal.Start, annal.Inbox, a.Latest.Terms}, known
+	epochHeader, known := a.epochHeader(epoch)
+	return inputs{epochHeader.Start, epochHeader.Inbox, a.Latest.Terms}, known
 }
 
 func (a agenda) pending(epoch uint64) bool {
@@ -78,55 +78,55 @@ func (a agenda) needs(epoch uint64) bool {
 }
 
 // reaches reports whether it knows the inputs of every confirmed epoch after one.
-func (a agenda) reaches(epoch uint64) bool { return a.Confirmed <= epoch+uint64(len(a.annals)) }
+func (a agenda) reaches(epoch uint64) bool { return a.Confirmed <= epoch+uint64(len(a.epochHeaders)) }
 
-// withAnnals adds those of some annals that lead back from its own.
-func (a agenda) withAnnals(heard map[uint64]parts.Annal) agenda {
-	for len(a.annals) > 0 {
-		previous := a.annals[len(a.annals)-1].Previous()
-		annal, ok := heard[previous.Epoch]
-		if !ok || annal.ID() != previous {
+// withEpochHeaders adds those of some epoch headers that lead back from its own.
+func (a agenda) withEpochHeaders(heard map[uint64]parts.EpochHeader) agenda {
+	for len(a.epochHeaders) > 0 {
+		previous := a.epochHeaders[len(a.epochHeaders)-1].Previous()
+		epochHeader, ok := heard[previous.Epoch]
+		if !ok || epochHeader.ID() != previous {
 			break
 		}
-		a.annals = append(a.annals, annal)
+		a.epochHeaders = append(a.epochHeaders, epochHeader)
 	}
 	return a
 }
 
-// keepAnnals remembers the annals back to the base, and fetches any that the heads have passed over.
-func (f *follower) keepAnnals() {
+// keepEpochHeaders remembers the epoch headers back to the base, and fetches any that the heads have passed over.
+func (f *follower) keepEpochHeaders() {
 	a, oldest := f.agenda, f.evidence.oldestNeeded(f.base.epoch)
 	for epoch := range f.beaten {
 		oldest = min(oldest, epoch-1)
 	}
-	maps.DeleteFunc(f.annals, func(epoch uint64, _ parts.Annal) bool { return epoch < oldest || epoch > a.Confirmed })
+	maps.DeleteFunc(f.epochHeaders, func(epoch uint64, _ parts.EpochHeader) bool { return epoch < oldest || epoch > a.Confirmed })
 	var lacking parts.ID
-	if n := len(a.annals); n > 0 {
-		f.annals[a.Confirmed] = a.annals[0]
-		if !a.reaches(oldest) && len(f.annals) < mostUnrecorded {
-			lacking = a.annals[n-1].Previous()
+	if n := len(a.epochHeaders); n > 0 {
+		f.epochHeaders[a.Confirmed] = a.epochHeaders[0]
+		if !a.reaches(oldest) && len(f.epochHeaders) < mostUnrecorded {
+			lacking = a.epochHeaders[n-1].Previous()
 		}
 	}
-	if f.stopAnnals != nil && lacking != f.soughtAnnal {
-		f.stopAnnals()
-		f.stopAnnals = nil
+	if f.stopEpochHeaders != nil && lacking != f.soughtEpochHeader {
+		f.stopEpochHeaders()
+		f.stopEpochHeaders = nil
 	}
-	if f.stopAnnals != nil || lacking.Epoch == 0 || !f.maySpawn() {
+	if f.stopEpochHeaders != nil || lacking.Epoch == 0 || !f.maySpawn() {
 		return
 	}
-	f.soughtAnnal = lacking
-	f.stopAnnals = f.spawn(func(ctx context.Context) func() error {
+	f.soughtEpochHeader = lacking
+	f.stopEpochHeaders = f.spawn(func(ctx context.Context) func() error {
 		data, err := f.downloads.Part(ctx, lacking)
-		run, _ := parts.DecodeAnnals(lacking, data) // A part has been checked.
+		run, _ := parts.DecodeEpochHeaders(lacking, data) // A part has been checked.
 		return func() error {
-			for _, annal := range run {
-				f.annals[annal.Inbox.Epoch] = annal
+			for _, epochHeader := range run {
+				f.epochHeaders[epochHeader.Inbox.Epoch] = epochHeader
 			}
-			f.stopAnnals = nil
+			f.stopEpochHeaders = nil
 			return err
 		}
 	})
 }
 
-// mostUnrecorded bounds the annals that a thief's heads can have it hold.
+// mostUnrecorded bounds the epoch headers that a thief's heads can have it hold.
 const mostUnrecorded = 1 << 18

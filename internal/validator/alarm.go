@@ -131,7 +131,7 @@ func (d evidenceList) alarm() error {
 }
 
 // oldestNeeded returns the oldest epoch whose end the validator needs to know, given its base. It looks back only so far
-// for orphaned evidence, since every head costs a pass over the annals. An older alarm stands until an operator clears it.
+// for orphaned evidence, since every head costs a pass over the epoch headers. An older alarm stands until an operator clears it.
 func (d evidenceList) oldestNeeded(base uint64) uint64 {
 	const lookBack = 4096
 	oldest := base

@@ -33,7 +33,7 @@ func anyHead(r *rand.Rand, w *world, truth chain.Standing, first chain.StateRoot
 		s.End = root()
 	}
 	h := seatwire.Head{Replica: 3, Leader: 3, Term: r.Uint64N(3), BlockTime: w.timing.Block, Serving: true, Standing: s, Settlement: seatwire.SettlementOf(s)}
-	switch recorded := (parts.Annal{Start: root(), Inbox: inbox(s.RecordedEpoch())}); recorded.Inbox.Epoch {
+	switch recorded := (parts.EpochHeader{Start: root(), Inbox: inbox(s.RecordedEpoch())}); recorded.Inbox.Epoch {
 	case 0:
 	case h.Settlement.Confirmed:
 		h.Settlement.Latest.Inputs = seatwire.Inputs{Start: recorded.Start, Inbox: recorded.Inbox}

@@ -116,7 +116,7 @@ func (f *follower) endCheck() {
 func (f *follower) checked(c check, found finding, err error) {
 	f.reportFalseHistories(found.falseHistories)
 	switch {
-	case errors.Is(err, errNoAnnal): // The next check begins from the newest head.
+	case errors.Is(err, errNoEpochHeader): // The next check begins from the newest head.
 	case err != nil:
 		f.hopeless, f.excused = c, nil
 		f.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "epoch", c.trusted, "error", err)
@@ -162,13 +162,13 @@ type finding struct {
 }
 
 var (
-	errNoOlderState = errors.New("the replicas have pruned the epochs that lead on from every older state that it has")
-	errNoAnnal      = errors.New("no replica has supplied it, perhaps since a restore has undone its epoch")
+	errNoOlderState  = errors.New("the replicas have pruned the epochs that lead on from every older state that it has")
+	errNoEpochHeader = errors.New("no replica has supplied it, perhaps since a restore has undone its epoch")
 )
 
 // checkUpTo executes the epochs up to a confirmed one, from a state before that of another. It waits for messages for as long as it takes.
 func (c *checker) checkUpTo(ctx context.Context, before, last uint64, held map[uint64]*state) (finding, error) {
-	if len(c.annals) == 0 || last > c.Confirmed {
+	if len(c.epochHeaders) == 0 || last > c.Confirmed {
 		return finding{}, errors.New("the head does not name the epochs")
 	}
 	epoch, start, err := c.findStart(ctx, before, held)
@@ -191,41 +191,41 @@ func (c *checker) checkUpTo(ctx context.Context, before, last uint64, held map[u
 	return found, err
 }
 
-// epoch is an audit.Source for the epochs of its annals.
+// epoch is an audit.Source for the epochs of its epoch headers.
 func (c *checker) epoch(_ context.Context, number uint64) (audit.Epoch, error) {
-	annal, _ := c.annal(number)
+	epochHeader, _ := c.epochHeader(number)
 	end, _ := c.end(number)
 	execute := func(ctx context.Context, start *machine.State) (*machine.State, error) {
-		return c.execute(ctx, start, annal)
+		return c.execute(ctx, start, epochHeader)
 	}
-	return audit.Epoch{Start: annal.Start, End: end, Execute: execute}, nil
+	return audit.Epoch{Start: epochHeader.Start, End: end, Execute: execute}, nil
 }
 
 // checker is the work of one check.
 type checker struct {
 	*Validator
 	rulebook
-	agenda // It adds older annals to this.
+	agenda // It adds older epoch headers to this.
 
 	falseHistories []falseHistory // It has found these.
 }
 
-// mostAnnals bounds what a thief's head can have it hold. With epochs of an hour it is over a century.
-const mostAnnals = 1 << 20
+// mostEpochHeaders bounds what a thief's head can have it hold. With epochs of an hour it is over a century.
+const mostEpochHeaders = 1 << 20
 
 // findStart returns the newest state before that of epoch last which it has, and which the ledger agrees with. The replicas have the first.
 func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*state) (epoch uint64, _ *state, _ error) {
-	c.annals = slices.Clip(c.annals) // The loop has them too.
+	c.epochHeaders = slices.Clip(c.epochHeaders) // The loop has them too.
 	for back := 0; ; back++ {
-		annal := c.annals[back]
-		epoch = annal.Inbox.Epoch - 1
-		if c.pruned(annal.Inbox.Epoch) || len(c.annals) > mostAnnals {
+		epochHeader := c.epochHeaders[back]
+		epoch = epochHeader.Inbox.Epoch - 1
+		if c.pruned(epochHeader.Inbox.Epoch) || len(c.epochHeaders) > mostEpochHeaders {
 			return 0, nil, errNoOlderState
 		}
 		if epoch < last {
 			start := held[epoch]
-			if start == nil || start.Root() != annal.Start {
-				start = c.readState(ctx, epoch, annal.Start)
+			if start == nil || start.Root() != epochHeader.Start {
+				start = c.readState(ctx, epoch, epochHeader.Start)
 			}
 			if start != nil {
 				return epoch, start, nil
@@ -235,18 +235,18 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 			start, err := c.fetchFirstState(ctx, held)
 			return 0, start, err
 		}
-		if back+1 < len(c.annals) {
+		if back+1 < len(c.epochHeaders) {
 			continue
 		}
-		data, err := c.fetch(ctx, annal.Previous())
-		var run []parts.Annal
+		data, err := c.fetch(ctx, epochHeader.Previous())
+		var run []parts.EpochHeader
 		if err == nil {
-			run, err = parts.DecodeAnnals(annal.Previous(), data)
+			run, err = parts.DecodeEpochHeaders(epochHeader.Previous(), data)
 		}
 		if err != nil {
-			return 0, nil, fmt.Errorf("fetching the annal of epoch %d: %w", epoch, err)
+			return 0, nil, fmt.Errorf("fetching the header of epoch %d: %w", epoch, err)
 		}
-		c.annals = append(c.annals, run...)
+		c.epochHeaders = append(c.epochHeaders, run...)
 	}
 }
 
@@ -277,8 +277,8 @@ func (c *checker) fetch(ctx context.Context, id parts.ID) (part []byte, err erro
 		waiting, cancel := context.WithTimeout(ctx, patience)
 		part, _ = c.downloads.Part(waiting, id) // It fails only once waiting has ended.
 		cancel()
-		if part == nil && id.Kind == parts.OfAnnal {
-			return nil, errNoAnnal
+		if part == nil && id.Kind == parts.OfEpochHeader {
+			return nil, errNoEpochHeader
 		}
 	}
 	return part, nil
@@ -334,19 +334,19 @@ func (c *checker) readState(ctx context.Context, epoch uint64, root chain.StateR
 }
 
 // execute runs a past epoch on one core. It keeps no history, since nobody will ask about one.
-func (c *checker) execute(ctx context.Context, start *machine.State, annal parts.Annal) (*machine.State, error) {
-	t, err := c.of(ctx, c.Latest.Terms, annal.Inbox.Epoch)
+func (c *checker) execute(ctx context.Context, start *machine.State, epochHeader parts.EpochHeader) (*machine.State, error) {
+	t, err := c.of(ctx, c.Latest.Terms, epochHeader.Inbox.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	if c.namesWinner(annal.Inbox.Epoch) {
-		return c.hash(ctx, start, annal, t)
+	if c.namesWinner(epochHeader.Inbox.Epoch) {
+		return c.hash(ctx, start, epochHeader, t)
 	}
 	live, err := machine.NewLive(start.Installed(t.Install), t.Program, t.Constants.TraceBits)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.fetchInbox(ctx, annal, func(some []chain.Hash) { live.Append(some...) }); err != nil {
+	if err := c.fetchInbox(ctx, epochHeader, func(some []chain.Hash) { live.Append(some...) }); err != nil {
 		return nil, err
 	}
 	live.CloseInbox()
@@ -362,11 +362,11 @@ func (c *checker) execute(ctx context.Context, start *machine.State, annal parts
 }
 
 // fetchInbox passes on a past epoch's messages.
-func (c *checker) fetchInbox(ctx context.Context, annal parts.Annal, take func([]chain.Hash)) error {
-	if annal.Inbox.Messages > abi.MaxMessages {
+func (c *checker) fetchInbox(ctx context.Context, epochHeader parts.EpochHeader, take func([]chain.Hash)) error {
+	if epochHeader.Inbox.Messages > abi.MaxMessages {
 		return errors.New("its inbox is too long")
 	}
-	for _, id := range parts.InboxIDs(annal.Inbox, 0) {
+	for _, id := range parts.InboxIDs(epochHeader.Inbox, 0) {
 		data, err := c.fetch(ctx, id)
 		if err != nil {
 			return err

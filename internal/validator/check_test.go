@@ -105,7 +105,7 @@ func TestACheckThatCannotGoOnHoldsUpNoDefenceAndIsNotForgotten(t *testing.T) {
 
 func TestACheckWhoseCallsHangHoldsUpNoDefence(t *testing.T) {
 	for name, hangs := range map[string]func(*world, parts.ID) bool{
-		"an annal":        func(_ *world, id parts.ID) bool { return id.Kind == parts.OfAnnal },
+		"an epoch header": func(_ *world, id parts.ID) bool { return id.Kind == parts.OfEpochHeader },
 		"the first state": func(w *world, id parts.ID) bool { return id == parts.IndexOf(w.genesis.Start) },
 		"an old inbox":    func(_ *world, id parts.ID) bool { return id.Kind == parts.OfInbox && id.Epoch == 1 },
 	} {

@@ -13,7 +13,7 @@ import (
 )
 
 // A lie that wins takes the validator's bond, and with that its seat, so no head tells of it and nothing more can be downloaded.
-// The validator therefore keeps a note of its last claims, and compares those with the rulings of the replicas that turn it away.
+// The validator therefore keeps a note of its last claims, and compares those with the epoch results of the replicas that turn it away.
 //
 // The thief of a replaced key can have it execute an epoch that is made up. So a claim is kept beside the
 // later ones until all who named its inputs have named a later one's, or until most of the replicas have.
@@ -117,17 +117,19 @@ func readClaims(records [][]byte) (cs claims) {
 	return cs
 }
 
-// beatenBy reports whether a ruling confirms another end or another history for the claim's inputs.
-func (c claim) beatenBy(r seat.Ruling) bool {
+// beatenBy reports whether an epoch result confirms another end or another history for the claim's inputs.
+func (c claim) beatenBy(r seat.EpochResult) bool {
 	otherTerms := r.Winner.Epoch == c.history.Epoch && r.Winner.TermsPrefix != c.history.TermsPrefix
 	return r.Outcome.Inputs == c.Inputs && !otherTerms && (r.Outcome.End != c.End || r.Winner.Beats(c.history))
 }
 
-// lie names the false end in a ruling that has beaten the claim.
-func (c claim) lie(r seat.Ruling) chain.Hash { return nameLie(c.Inbox.Epoch, c.End, r.Outcome.End) }
+// lie names the false end in an epoch result that has beaten the claim.
+func (c claim) lie(r seat.EpochResult) chain.Hash {
+	return nameLie(c.Inbox.Epoch, c.End, r.Outcome.End)
+}
 
 // defeat names that lie's win. The same lie may win again on a restored ledger, and only the era tells the two apart.
-func (c claim) defeat(r seat.Ruling) chain.Hash {
+func (c claim) defeat(r seat.EpochResult) chain.Hash {
 	var w wire.Writer
 	w.B32(c.lie(r))
 	w.U64(r.Era)
@@ -169,7 +171,7 @@ func (f *follower) recallClaims() {
 }
 
 // dropThievesWord voids evidence against a claim that rests on replaced keys alone. If it
-// is true, the next ruling raises it again. No ruling would do so for other evidence, so that is left to the heads.
+// is true, the next epoch result raises it again. No epoch result would do so for other evidence, so that is left to the heads.
 func (f *follower) dropThievesWord(keys place.Roster) {
 	void := func(e evidence) bool {
 		trusted := slices.ContainsFunc(e.raisedBy, func(c place.Certificate) bool { return !keys.Refuses(c) })
@@ -180,10 +182,10 @@ func (f *follower) dropThievesWord(keys place.Roster) {
 	}
 }
 
-// weighRulings raises the alarm if another claim has been confirmed for a claim's inputs. No ruling denies an alarm, since it
+// weighEpochResults raises the alarm if another claim has been confirmed for a claim's inputs. No epoch result denies an alarm, since it
 // does not show when it was signed. That is left to the heads.
-func (f *follower) weighRulings(rulings []seat.Ruling) {
-	for _, r := range rulings {
+func (f *follower) weighEpochResults(epochResults []seat.EpochResult) {
+	for _, r := range epochResults {
 		beaten := slices.IndexFunc(f.claims, func(c claim) bool { return c.beatenBy(r) })
 		if beaten < 0 {
 			continue
@@ -204,12 +206,12 @@ func (f *follower) weighRulings(rulings []seat.Ruling) {
 }
 
 // noteReported marks each claim once an alarm about it would outlast a power cut.
-func (f *follower) noteReported(rulings []seat.Ruling) {
+func (f *follower) noteReported(epochResults []seat.EpochResult) {
 	marked := slices.Clone(f.claims)
 	for i, c := range marked {
-		marked[i].reported = f.reportedOf(c, rulings)
+		marked[i].reported = f.reportedOf(c, epochResults)
 		overdue := f.overdueOf(c)
-		lost := f.agenda.beats(c.history) || slices.ContainsFunc(rulings, c.beatenBy) || overdue != nil && overdue.beaten
+		lost := f.agenda.beats(c.history) || slices.ContainsFunc(epochResults, c.beatenBy) || overdue != nil && overdue.beaten
 		if lost && f.evidence.covers(evidence{epoch: c.Inbox.Epoch}) && f.recalled && f.alarmNote.Saved() {
 			marked[i].history = seatwire.Winner{}
 		}
@@ -218,15 +220,15 @@ func (f *follower) noteReported(rulings []seat.Ruling) {
 }
 
 // reportedOf returns what a claim's mark should now be.
-func (f *follower) reportedOf(c claim, rulings []seat.Ruling) chain.Hash {
+func (f *follower) reportedOf(c claim, epochResults []seat.EpochResult) chain.Hash {
 	// While the epoch is in dispute, no defeat that was reported can be the one that ends it. A thief may have made that one up, era and all.
-	if f.agenda.pending(c.Inbox.Epoch) && len(rulings) == 0 {
+	if f.agenda.pending(c.Inbox.Epoch) && len(epochResults) == 0 {
 		return chain.Hash{}
 	}
 	if !f.recalled || !f.alarmNote.Saved() {
 		return c.reported
 	}
-	alarming := slices.DeleteFunc(slices.Clone(rulings), func(r seat.Ruling) bool {
+	alarming := slices.DeleteFunc(slices.Clone(epochResults), func(r seat.EpochResult) bool {
 		stands := func(e evidence) bool { return e.alarm() != nil && e.lie() == c.lie(r) }
 		return !c.beatenBy(r) || !slices.ContainsFunc(f.evidence, stands)
 	})
@@ -234,5 +236,5 @@ func (f *follower) reportedOf(c claim, rulings []seat.Ruling) chain.Hash {
 		return c.reported
 	}
 	// A replica with a disk from before a loss will come to rule as the others do.
-	return c.defeat(slices.MaxFunc(alarming, func(a, b seat.Ruling) int { return cmp.Compare(a.Era, b.Era) }))
+	return c.defeat(slices.MaxFunc(alarming, func(a, b seat.EpochResult) int { return cmp.Compare(a.Era, b.Era) }))
 }

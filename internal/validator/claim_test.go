@@ -40,7 +40,7 @@ func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
 		}
 	}
 
-	// A ruling for the right end would beat a wrong one that was kept, and raise a false alarm.
+	// An epoch result for the right end would beat a wrong one that was kept, and raise a false alarm.
 	corrected := outcome(8)
 	corrected.End = chain.StateRoot{1}
 	cs = cs.with(corrected, seatwire.Winner{})

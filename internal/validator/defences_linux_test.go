@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 )
 
-func TestAValidatorThatCannotShowItsBadgeStartsOnlyIfItsOperatorSaysSo(t *testing.T) {
+func TestAValidatorThatCannotShowItsAdmissionTokenStartsOnlyIfItsOperatorSaysSo(t *testing.T) {
 	needs.OwnNetwork(t) // The setting below belongs to this network alone.
 	if err := os.WriteFile("/proc/sys/net/ipv4/tcp_fastopen", []byte("0"), 0); err != nil {
 		t.Fatal(err)

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
-// With a seat it hears of the winner from a head, and with none, or much later, from a ruling (bugs 2002 and 2425).
+// With a seat it hears of the winner from a head, and with none, or much later, from an epoch result (bugs 2002 and 2425).
 func TestARestartedValidatorReportsTheFalseHistoryThatBurntItsBond(t *testing.T) {
 	for name, test := range map[string]struct {
 		seated bool

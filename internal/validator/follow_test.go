@@ -22,7 +22,7 @@ func TestAStateThatIsNotTheConfirmedOneIsNeitherUsedNorKept(t *testing.T) {
 		holding := func(s chain.Standing) *follower {
 			f := newFollower(t.Context(), idle(t), nil)
 			f.constants, f.agenda = new(chain.Reference()), agendaOf(hourlyHead(s))
-			f.states[1], f.runs[2] = own, &run{epoch: 2, begun: true, proves: true, from: own.Root(), stop: func() {}}
+			f.states[1], f.runs[2] = own, &epochJob{epoch: 2, begun: true, proves: true, from: own.Root(), stop: func() {}}
 			return f
 		}
 		expectKept := func(f *follower, after string) {

@@ -23,7 +23,7 @@ const aheadBlocks = 3
 // gather sends an epoch's messages in order: those that the disk holds, and then those that each head adds. It returns the
 // inbox once that is closed and all of it has been sent. It holds all that it has to the root in each head, and fails with
 // partclient.ErrOtherMessages at the first that differs. So false messages are found at once, and not when the game has begun.
-func (v *Validator) gather(ctx context.Context, r *run, to chan<- []chain.Hash, outbox *audit.Outbox) (chain.Inbox, error) {
+func (v *Validator) gather(ctx context.Context, r *epochJob, to chan<- []chain.Hash, outbox *audit.Outbox) (chain.Inbox, error) {
 	var tree merkle.Frontier
 	send := func(messages []chain.Hash) error {
 		select {
@@ -94,7 +94,7 @@ var errOutdated = errors.New("the heads name another inbox now")
 
 // whileWanted returns a context for the download of an inbox. Nobody has the parts of one that a thief has made up, or that a
 // restore has undone. So it ends once the heads name another, if there has been a retraction or if no more messages come.
-func (r *run) whileWanted(ctx context.Context, first epochNews, patience time.Duration) (_ context.Context, stop func()) {
+func (r *epochJob) whileWanted(ctx context.Context, first epochNews, patience time.Duration) (_ context.Context, stop func()) {
 	ctx, end := context.WithCancelCause(ctx)
 	go func() {
 		look := time.NewTicker(patience)

@@ -14,7 +14,7 @@ import (
 // change all of the guest's memory, and a thief's heads can name 32 that do. The games of the executed epochs go on,
 // and room comes as those are paid, or when true heads come.
 // See journal/bugs/bug-1052-a-thiefs-guest-fills-the-memory.md.
-func (v *Validator) awaitMemory(ctx context.Context, r *run) {
+func (v *Validator) awaitMemory(ctx context.Context, r *epochJob) {
 	full := func() bool {
 		heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 		metrics.Read(heap)
@@ -33,7 +33,7 @@ func (v *Validator) awaitMemory(ctx context.Context, r *run) {
 
 // awaitOldGuest holds up a closed epoch that changes the guest, while the one before is pending. No ledger
 // closes such an epoch, and a thief's heads could otherwise have it keep a decoded guest for each.
-func (r *run) awaitOldGuest(ctx context.Context, t terms.Epoch) error {
+func (r *epochJob) awaitOldGuest(ctx context.Context, t terms.Epoch) error {
 	if r.oldProgram == nil || len(t.Install) == 0 && t.Program == *r.oldProgram {
 		return nil
 	}
@@ -43,7 +43,7 @@ func (r *run) awaitOldGuest(ctx context.Context, t terms.Epoch) error {
 // isUrgent reports whether a run must go on though memory is short. No room could come for the oldest unpaid epoch. A later one
 // that is closed has a game, whose budgets would be gone after a wait of a window. So it waits only as long as agreements
 // take to make room, unless a single replica tells of it, whose key may be a thief's.
-func (f *follower) isUrgent(r *run) bool {
+func (f *follower) isUrgent(r *epochJob) bool {
 	patience := min(10, f.constants.AbsenceBudget/4)
 	overdue := r.closed != nil && f.news.Newest.Height >= r.closedAt+patience
 	return r.epoch <= f.agenda.Paid+1 || overdue && len(f.news.PassedBy) > 1

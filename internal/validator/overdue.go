@@ -12,7 +12,7 @@ import (
 )
 
 // Heads name only the latest winners, and the check of missed epochs compares only ends. So a validator
-// that comes back late, and still has a seat, asks for the rulings on its noted claims.
+// that comes back late, and still has a seat, asks for the epoch results on its noted claims.
 
 // overdueClaim is a noted claim whose winner the heads may no longer name.
 type overdueClaim struct {
@@ -20,7 +20,7 @@ type overdueClaim struct {
 	asking, beaten bool
 }
 
-// inquiryTries bounds the asking, since replicas forget old rulings.
+// inquiryTries bounds the asking, since replicas forget old epoch results.
 const inquiryTries = 8
 
 // inquireAboutOverdueClaims must come before a newer claim replaces those in the note.
@@ -37,12 +37,12 @@ func (f *follower) inquireAboutOverdueClaims() {
 		o := &overdueClaim{claim: c, asking: true}
 		f.overdue = append(f.overdue, o)
 		f.spawn(func(ctx context.Context) func() error {
-			rulings := f.seat.RulingsOn(ctx, c.Inbox.Epoch)
-			for try := 1; len(rulings) == 0 && try < inquiryTries && wait.For(ctx, time.Second<<try); try++ {
-				rulings = f.seat.RulingsOn(ctx, c.Inbox.Epoch)
+			epochResults := f.seat.EpochResultsOn(ctx, c.Inbox.Epoch)
+			for try := 1; len(epochResults) == 0 && try < inquiryTries && wait.For(ctx, time.Second<<try); try++ {
+				epochResults = f.seat.EpochResultsOn(ctx, c.Inbox.Epoch)
 			}
 			return func() error {
-				f.weighOverdue(o, rulings)
+				f.weighOverdue(o, epochResults)
 				return nil
 			}
 		})
@@ -59,9 +59,9 @@ func (f *follower) overdueOf(c claim) *overdueClaim {
 }
 
 // weighOverdue leaves a false end to the check, which knows what an operator has cleared.
-func (f *follower) weighOverdue(o *overdueClaim, rulings []seat.Ruling) {
+func (f *follower) weighOverdue(o *overdueClaim, epochResults []seat.EpochResult) {
 	var signers place.Roster
-	for _, r := range rulings {
+	for _, r := range epochResults {
 		if r.Outcome == o.Outcome && r.Winner.Beats(o.history) {
 			signers = append(signers, r.By)
 		}

@@ -99,7 +99,7 @@ func (v *Validator) checkMachine(c Config) error {
 		return nil
 	}
 	v.defences.Report(v.log, defence.Link, seat.CheckLink(cmp.Or(c.LinkMbit, seat.DefaultMbit), len(c.SeatPorts)))
-	return v.defences.Require(v.log, defence.Badges, seatwire.CheckBadges(), c.Without)
+	return v.defences.Require(v.log, defence.Badges, seatwire.CheckAdmissionTokens(), c.Without)
 }
 
 // Handler serves the status, the metrics, and health and readiness. None of them

@@ -87,7 +87,7 @@ func (f *follower) keepRuns(epochs []uint64) {
 	}
 }
 
-// epochNews is zero for an epoch whose annal is still to come.
+// epochNews is zero for an epoch whose epoch header is still to come.
 func (f *follower) epochNews(epoch uint64) epochNews {
 	said, known := f.agenda.inputs(epoch)
 	if !known {
@@ -98,7 +98,7 @@ func (f *follower) epochNews(epoch uint64) epochNews {
 }
 
 // begin gives a run the end of the epoch before, if that is there. It does not wait for the ledger to confirm it.
-func (f *follower) begin(r *run) {
+func (f *follower) begin(r *epochJob) {
 	a := f.agenda
 	o := origin{proves: r.epoch > a.Confirmed, hashes: a.needs(r.epoch) || f.hashesAll || r.epoch+1 == r.terms.Since}
 	if start := f.states[r.epoch-1]; start != nil {
@@ -115,7 +115,7 @@ func (f *follower) begin(r *run) {
 }
 
 // bornOut reports whether a run is still of use. The states have been checked against the agenda.
-func (f *follower) bornOut(r *run) bool {
+func (f *follower) bornOut(r *epochJob) bool {
 	a := f.agenda
 	said, known := f.inputs(r.epoch)
 	switch {
@@ -133,7 +133,7 @@ func (f *follower) bornOut(r *run) bool {
 }
 
 // tell gives a run the news of its epoch.
-func (f *follower) tell(r *run) {
+func (f *follower) tell(r *epochJob) {
 	news := f.epochNews(r.epoch)
 	if news.closed && r.closed == nil {
 		f.log.Debug("heard that an epoch is closed", "epoch", r.epoch, cputime.Attr)

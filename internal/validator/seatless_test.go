@@ -249,14 +249,14 @@ func (w *world) seatlessBesideAThief(cutOff *atomic.Bool) validator.Options {
 	o, _ := w.options()
 	p := w.start(o)
 	w.closeEpoch()
-	forged := seatwire.Ruling{Outcome: seatwire.Outcome{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: chain.StateRoot{1}}}
+	forged := seatwire.EpochResult{Outcome: seatwire.Outcome{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: chain.StateRoot{1}}}
 	w.win()
 	w.offer(0, chain.Unstake{Amount: w.genesis.Constants.Bond})
 	w.block()
 	w.must(p.Stop())
 
 	host, dial := seatwire.NewHost(w.genesis.ID(), stolen, seatwire.Timing{}), o.Seat.Dial
-	host.Rule(1, func(uint64) seatwire.Ruling { return forged })
+	host.Rule(1, func(uint64) seatwire.EpochResult { return forged })
 	o.Seat.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		if address != "3" && cutOff.Load() {
 			return nil, net.ErrClosed

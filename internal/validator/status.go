@@ -236,7 +236,7 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 	if t := o.truth(); t != nil {
 		status.Span = t.claim.Span.String()
 	}
-	for _, r := range o.Rulings {
+	for _, r := range o.EpochResults {
 		status.ConfirmedEpoch = max(status.ConfirmedEpoch, r.Outcome.Inbox.Epoch)
 	}
 	if o.seatless() {

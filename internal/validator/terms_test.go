@@ -38,7 +38,7 @@ func TestAReplayGoesOnWhenLaterTermsAreConfirmed(t *testing.T) {
 			t.Fatal(err)
 		}
 		a := &f.agenda
-		a.Confirmed, a.open.Epoch, a.annals, a.Latest.Terms = 2, 3, make([]parts.Annal, 2), chain.Enactment{Terms: next.Hash(), Since: 2}
+		a.Confirmed, a.open.Epoch, a.epochHeaders, a.Latest.Terms = 2, 3, make([]parts.EpochHeader, 2), chain.Enactment{Terms: next.Hash(), Since: 2}
 		if got := f.bornOut(newRun(1, chain.Enactment{})); got != want {
 			t.Errorf("under terms that follow %v, the run of epoch 1 is kept: %v", follows, got)
 		}

@@ -32,7 +32,7 @@ func (a agenda) namesWinner(epoch uint64) bool {
 }
 
 // hash is execute for an epoch whose winner is named. It keeps no checkpoints, so it takes little memory from the games.
-func (c *checker) hash(ctx context.Context, start *machine.State, annal parts.Annal, t terms.Epoch) (*machine.State, error) {
+func (c *checker) hash(ctx context.Context, start *machine.State, epochHeader parts.EpochHeader, t terms.Epoch) (*machine.State, error) {
 	h, err := history.New(start, t.Program, history.Options{
 		Bits: t.Constants.TraceBits, Image: t.Install, Streamed: t.Constants.Streamed(), Cores: 1, NoCheckpoints: true,
 		Yield: func() { _ = c.giveWay(ctx) }, // Wait fails if ctx has ended.
@@ -41,14 +41,14 @@ func (c *checker) hash(ctx context.Context, start *machine.State, annal parts.An
 		return nil, err
 	}
 	defer h.Close()
-	if err := c.fetchInbox(ctx, annal, h.Append); err != nil {
+	if err := c.fetchInbox(ctx, epochHeader, h.Append); err != nil {
 		return nil, err
 	}
 	h.CloseInbox()
 	if err := h.Wait(ctx); err != nil {
 		return nil, err
 	}
-	epoch := annal.Inbox.Epoch
+	epoch := epochHeader.Inbox.Epoch
 	truth := seatwire.WinnerOf(epoch, t.Enactment, h.Span(0, t.Constants.TraceBits))
 	if end, _ := c.end(epoch); end == h.End().Root() && c.beats(truth) { // A false end is left to the caller.
 		c.falseHistories = append(c.falseHistories, falseHistory{truth, end})

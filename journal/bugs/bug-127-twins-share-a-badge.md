@@ -8,7 +8,7 @@ On real processes, the twin's first call failed from 1 to 6 times in 10, over fo
 **The cause.** The kernel must know a badge before the call comes, and a replica learned of a process only from its first knock. Any badge for newcomers could be drawn from the held twin, by a false notice.
 
 **The fix.** A seat has two lobbies, and no badge for newcomers. A process asks for a lobby in its hail, with a MAC of the salt and its own number. The notice brings a **grant**, a MAC that names the process and the lobby,
-and a process shows no badge without one. A third process takes the lobby that has been unused for longer. See [badge.go](../../internal/access/seatwire/badge.go), and `TestNoNoticeDrawsATwinsBadgeFromAValidator`.
+and a process shows no badge without one. A third process takes the lobby that has been unused for longer. See [badge.go](../../internal/access/seatwire/admissiontoken.go), and `TestNoNoticeDrawsATwinsBadgeFromAValidator`.
 
 **What it cost.** A process's first call at a replica takes one more round trip. Under the flood of the tests, on three cores, the slowest took 0.57 s in 60 calls, against 0.32 s in 30 before. A replica has one more listener for each seat, and a hail or a refused knock that names a seat costs it one more MAC. A notice has 8 more bytes, and the knock's version is 6.
 The kernel's program has 7 instructions for each seat, where it had 5, so it has room for 584 seats and not 818.

@@ -2,14 +2,14 @@ package main
 
 // Time moves in steps of 50 ms, which is one way along a sound path. The times are those of blocks of 2 s.
 const (
-	burst       = 6  // A cut this long is a burst. A shorter one is left to the twentieth of the probes that may be lost.
-	noticeEnd   = 4  // A burst's end is noticed this late at most: a round trip to the peers, a probe and a sweep.
-	noticeStart = 6  // The clock stands this soon after a cut has begun.
-	turnTakes   = 19 // A seat on a new connection needs this much of a round.
-	wake        = 2  // A seat looks this often whether to call.
-	knockBy     = 7  // A call's knock has arrived by then: two hails, TCP's handshake and the way there.
-	hailsTake   = 4  // The last of its notices has come by then.
-	backedAfter = 3  // The seat's backing has arrived so long after its knock.
+	burst             = 6  // A cut this long is a burst. A shorter one is left to the twentieth of the probes that may be lost.
+	noticeEnd         = 4  // A burst's end is noticed this late at most: a round trip to the peers, a probe and a sweep.
+	noticeStart       = 6  // The clock stands this soon after a cut has begun.
+	turnTakes         = 19 // A seat on a new connection needs this much of a round.
+	wake              = 2  // A seat looks this often whether to call.
+	initiationBy      = 7  // A call's initiation has arrived by then: two token requests, TCP's handshake and the way there.
+	tokenRequestsTake = 4  // The last of its notices has come by then.
+	backedAfter       = 3  // The seat's backing has arrived so long after its initiation.
 	// A validator of an older release begins no call for this long after one that hangs.
 	oldCallGap = 100
 )
@@ -144,15 +144,15 @@ func (r rules) seat(s state) []state {
 	case s.left == 0 && s.conn == dead:
 		s.conn = none
 	}
-	knocks := s.calls>>(knockBy-1)&1 == 1
-	s.calls = s.calls << 1 & (1<<knockBy - 1)
-	if knocks && !s.tooSoon && s.cut == 0 {
+	initiations := s.calls>>(initiationBy-1)&1 == 1
+	s.calls = s.calls << 1 & (1<<initiationBy - 1)
+	if initiations && !s.tooSoon && s.cut == 0 {
 		s.conn, s.left, s.calls, s.tooSoon = admitted, backedAfter, 0, true
 	}
 	if s.conn != none || s.sinceCall < gap {
 		return []state{s}
 	}
-	s.sinceCall = -hailsTake
+	s.sinceCall = -tokenRequestsTake
 	if s.cut > 0 {
 		return []state{s}
 	}

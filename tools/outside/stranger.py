@@ -61,13 +61,13 @@ def flood(port, *hosts):
     hello = tls_hello()
     ways = dict(silent=lambda: b'', hello=lambda: hello, half_a_hello=lambda: hello[:100], junk=lambda: os.urandom(200))
     if int(port) == PEERS:
-        ways['false_knock'] = lambda: b'K' + bytes([rng.randint(1, 5)]) + os.urandom(40) + hello
+        ways['false_initiation'] = lambda: b'K' + bytes([rng.randint(1, 5)]) + os.urandom(40) + hello
     for _ in paced(50):
         for _ in range(CALLS_A_SECOND // 50):
             way = rng.choice([*ways, 'hello', 'hello', 'silent'])
             call(rng.choice(hosts), int(port), ways[way]())
             done[way] += 1
-            if int(port) == SEATS:  # That port takes hails and probes too.
+            if int(port) == SEATS:  # That port takes token requests and probes too.
                 with contextlib.suppress(OSError), from_anywhere(socket.SOCK_DGRAM) as s:
                     s.sendto(os.urandom(rng.choice([16, 100, 1280])), (rng.choice(hosts), SEATS))
 
@@ -124,8 +124,8 @@ def checksum(data):
 
 
 def forge(device, validator, *paths):
-    """Repeats every knock and hail that it has overheard, whole or altered, to every replica. It waits a second first, so it wins no race.
-    On the paths that it holds it also answers hails with old, altered or other replicas' notices, and resets connections."""
+    """Repeats every initiation and token request that it has overheard, whole or altered, to every replica. It waits a second first, so it wins no race.
+    On the paths that it holds it also answers token requests with old, altered or other replicas' notices, and resets connections."""
     tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK, socket.htons(3))
     tap.setsockopt(socket.SOL_SOCKET, 33, 1 << 24)  # SO_RCVBUFFORCE
     tap.bind((device, 3))
@@ -175,10 +175,10 @@ def forge(device, validator, *paths):
             host, data = rng.choice([to[0], rng.choice(sorted(replicas))]), rng.choice([bytes, bytes, flipped])(data)
             if time.monotonic() - when > 1 and protocol == socket.IPPROTO_UDP:
                 datagram(source, (host, SEATS), data)
-                done['hail'] += 1
+                done['token request'] += 1
             elif time.monotonic() - when > 1:
                 call(host, SEATS, data, in_syn=rng.random() < 0.7)
-                done['knock'] += 1
+                done['initiation'] += 1
 
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Five real replicas stand behind the firewall that the runbook asks for, with the kernel's default table of flows. A stranger fills that
-# table with hails, and keeps it full. One liar then claims the escrow. It exits 1 if the lie wins. It needs root, and sends only within its own namespaces.
+# table with token requests, and keeps it full. One liar then claims the escrow. It exits 1 if the lie wins. It needs root, and sends only within its own namespaces.
 #
 #   full-firewall.sh tracked     the firewall tracks every port
 #   full-firewall.sh late        the same, but it is loaded only once the seats have connected
@@ -57,7 +57,7 @@ before=$(ledger Status | jq -r .escrow)
 # The liar has connected beforehand. An epoch closes only once it has a message.
 kestrel attack --genesis cluster/genesis --epoch "$(ledger Status | jq -r .open_epoch)" --members 1 --claims 1 --lies 1 --lie-at withdrawal --lie-kind steal --cores 1 >attack.log 2>&1 &
 [ "$mode" != late ] || { sleep 10; usual; }
-version=$(grep -oP '^\tversion = \K[0-9]+' "$root/internal/access/seatwire/knock.go") || exit 2
+version=$(grep -oP '^\tversion = \K[0-9]+' "$root/internal/access/seatwire/initiation.go") || exit 2
 ip netns exec outside wire -target 10.77.0.1 -version "$version" -flows "$(sysctl -n net.netfilter.nf_conntrack_max)" -for 240s 2>wire.log &
 await "the flows" 90 'grep made wire.log'
 sleep 5

@@ -13,7 +13,7 @@ import (
 func Tie(ctx context.Context, ledger *client.Client, page *api.FeedResponse, given string, newestFirst bool) (err error) {
 	for _, e := range page.Events {
 		if height := e.At.GetHeight(); e.Kind == api.EventKind_EVENT_KIND_ADJUSTMENT || e.Kind == api.EventKind_EVENT_KIND_EMISSION {
-			e.Place(e.Position(), api.Stamp{Time: uint64(e.At.GetTime().AsTime().UnixMilli()), Era: page.EraAt(height)})
+			e.Place(e.Position(), api.BlockTag{Time: uint64(e.At.GetTime().AsTime().UnixMilli()), Era: page.EraAt(height)})
 		}
 	}
 	end := api.PositionOf(page.Cursor)
@@ -21,18 +21,18 @@ func Tie(ctx context.Context, ledger *client.Client, page *api.FeedResponse, giv
 	case last >= 0 && page.Events[last].Position() == end:
 		page.Cursor = page.Events[last].Resume
 	case !newestFirst && page.Cursor != given:
-		var stamp api.Stamp
-		stamp, err = stampAt(ctx, ledger, given, end.Height)
-		page.Cursor = stamp.Cursor(end)
+		var blockTag api.BlockTag
+		blockTag, err = blockTagAt(ctx, ledger, given, end.Height)
+		page.Cursor = blockTag.Cursor(end)
 	}
 	return err
 }
 
-func stampAt(ctx context.Context, ledger *client.Client, since string, height uint64) (api.Stamp, error) {
+func blockTagAt(ctx context.Context, ledger *client.Client, since string, height uint64) (api.BlockTag, error) {
 	cursor, err := ledger.CursorAt(ctx, since, height)
 	if err != nil {
-		return api.Stamp{}, err
+		return api.BlockTag{}, err
 	}
-	_, stamp, err := api.ParseCursor(cursor)
-	return stamp, err
+	_, blockTag, err := api.ParseCursor(cursor)
+	return blockTag, err
 }

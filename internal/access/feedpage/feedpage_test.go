@@ -25,7 +25,7 @@ func (restoredAtTen) History(_ context.Context, r *api.HistoryRequest) (*api.His
 	if api.PositionOf(r.Cursor).Height == 99 {
 		return &api.HistoryResponse{Undone: &api.Undone{BackTo: "9"}}, nil
 	}
-	return &api.HistoryResponse{Cursor: api.Stamp{Time: 1000 * r.At, Era: r.At / 10 * 2}.Cursor(api.Position{Height: r.At, Index: api.EndOfBlock})}, nil
+	return &api.HistoryResponse{Cursor: api.BlockTag{Time: 1000 * r.At, Era: r.At / 10 * 2}.Cursor(api.Position{Height: r.At, Index: api.EndOfBlock})}, nil
 }
 
 func TestAdjustmentsAndAShortenedPageNameTheirHistory(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// Ruling is a ruling, and the replica that signed it.
-type Ruling struct {
-	seatwire.Ruling
+// EpochResult is an epoch result, and the replica that signed it.
+type EpochResult struct {
+	seatwire.EpochResult
 	By place.Certificate
 }
 
@@ -23,28 +23,28 @@ type portState struct {
 	inquired time.Time // The last inquiry began then.
 }
 
-// Stand names the epochs of the seat's last claims. Each replica that turns the seat away is then asked for its rulings on those.
+// Stand names the epochs of the seat's last claims. Each replica that turns the seat away is then asked for its epoch results on those.
 func (c *Client) Stand(epochs []uint64) {
 	c.stood.Set(slices.Compact(slices.Sorted(slices.Values(epochs))))
 }
 
-// RulingsOn asks every replica for its ruling on an epoch, and returns those that come in time. They do not go into the news.
-func (c *Client) RulingsOn(ctx context.Context, epoch uint64) []Ruling {
+// EpochResultsOn asks every replica for its epoch result on an epoch, and returns those that come in time. They do not go into the news.
+func (c *Client) EpochResultsOn(ctx context.Context, epoch uint64) []EpochResult {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	rulings := make([]Ruling, len(c.config.Ports))
+	epochResults := make([]EpochResult, len(c.config.Ports))
 	var inquiries sync.WaitGroup
 	for i, address := range c.config.Ports {
 		if address != NoPort {
 			inquiries.Go(func() {
-				if ruling, by, err := c.caller.Inquire(ctx, address, epoch); err == nil {
-					rulings[i] = Ruling{ruling, by}
+				if epochResult, by, err := c.caller.Inquire(ctx, address, epoch); err == nil {
+					epochResults[i] = EpochResult{epochResult, by}
 				}
 			})
 		}
 	}
 	inquiries.Wait()
-	return slices.DeleteFunc(rulings, func(r Ruling) bool { return r.By.Place == 0 })
+	return slices.DeleteFunc(epochResults, func(r EpochResult) bool { return r.By.Place == 0 })
 }
 
 // noteRefusal takes the result of a direct call, with the lock held, and returns News.Refusal.
@@ -61,7 +61,7 @@ func (c *Client) noteRefusal(port int, err error) (refusal error) {
 	return refusal
 }
 
-// inquire asks for rulings, if the port has turned the seat away. It goes on doing so after
+// inquire asks for epoch results, if the port has turned the seat away. It goes on doing so after
 // every refusal, though seldom, since an earlier answer may have come from the thief of an old key.
 func (c *Client) inquire(ctx context.Context, port int) {
 	epochs, _ := c.stood.Get()
@@ -76,12 +76,12 @@ func (c *Client) inquire(ctx context.Context, port int) {
 		return
 	}
 	for _, epoch := range epochs {
-		c.askForRuling(ctx, port, epoch)
+		c.askForEpochResult(ctx, port, epoch)
 	}
 	c.askForKeys(ctx, port)
 }
 
-// askForKeys finds out whether any ruling was signed with a key that has been replaced, and drops those that were.
+// askForKeys finds out whether any epoch result was signed with a key that has been replaced, and drops those that were.
 func (c *Client) askForKeys(ctx context.Context, port int) {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
@@ -91,16 +91,16 @@ func (c *Client) askForKeys(ctx context.Context, port int) {
 	defer c.mu.Unlock()
 	news, _ := c.news.Get()
 	news.Keys = c.caller.Learn(keys) // Another inquiry may have brought more since.
-	news.Rulings = slices.DeleteFunc(slices.Clone(news.Rulings), func(r Ruling) bool { return news.Keys.Refuses(r.By) })
+	news.EpochResults = slices.DeleteFunc(slices.Clone(news.EpochResults), func(r EpochResult) bool { return news.Keys.Refuses(r.By) })
 	c.news.Set(news)
 }
 
-func (c *Client) askForRuling(ctx context.Context, port int, epoch uint64) {
+func (c *Client) askForEpochResult(ctx context.Context, port int, epoch uint64) {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	ruling, by, err := c.caller.Inquire(ctx, c.config.Ports[port], epoch)
+	epochResult, by, err := c.caller.Inquire(ctx, c.config.Ports[port], epoch)
 	if err != nil {
-		c.log.Debug("an inquiry brought no ruling", "replica", c.config.Ports[port], "error", err)
+		c.log.Debug("an inquiry brought no epoch result", "replica", c.config.Ports[port], "error", err)
 		return
 	}
 
@@ -108,10 +108,10 @@ func (c *Client) askForRuling(ctx context.Context, port int, epoch uint64) {
 	defer c.mu.Unlock()
 	news, _ := c.news.Get()
 	wanted, _ := c.stood.Get()
-	others := slices.DeleteFunc(slices.Clone(news.Rulings), func(r Ruling) bool {
+	others := slices.DeleteFunc(slices.Clone(news.EpochResults), func(r EpochResult) bool {
 		on := r.Outcome.Inbox.Epoch
 		return r.By.Place == by.Place && (on == epoch || !slices.Contains(wanted, on))
 	})
-	news.Rulings = append(others, Ruling{ruling, by})
+	news.EpochResults = append(others, EpochResult{epochResult, by})
 	c.news.Set(news)
 }

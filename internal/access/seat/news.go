@@ -32,8 +32,8 @@ type News struct {
 	Trouble error
 	// Refusal is seatwire.Unseated if that is how the last call to some replica ended, or else seatwire.Unproved if that is, or else nil.
 	Refusal error
-	// Rulings have come since the Newest head, from replicas that turn the seat away. There is at most one from each place for each epoch, and none is changed in place.
-	Rulings []Ruling
+	// Epoch results have come since the Newest head, from replicas that turn the seat away. There is at most one from each place for each epoch, and none is changed in place.
+	EpochResults []EpochResult
 	// Retractions counts the times that a replica which had sent heads turned out to have been replaced,
 	// or the ledger to have been restored from a backup. The news then goes back to what is still believed.
 	Retractions int
@@ -67,7 +67,7 @@ func (n News) withHeadOf(holder place.Certificate, h seatwire.Head, now time.Tim
 // with returns the news after a head.
 func (n News) with(h seatwire.Head, now time.Time) News {
 	if h.Serving && h.Height >= n.Newest.Height && h.Standing.Open.Epoch >= n.Newest.Standing.Open.Epoch {
-		n.Newest, n.NewestAt, n.Rulings = h, now, nil
+		n.Newest, n.NewestAt, n.EpochResults = h, now, nil
 	}
 	if h.Serving && h.Timeliness != (seatwire.Timeliness{}) && h.Height >= n.TimelyAt {
 		n.Timeliness, n.TimelyAt = h.Timeliness, h.Height

@@ -35,8 +35,8 @@ func newPlayer(t *testing.T, oracle Oracle) (*Client, func() (*seatwire.Conn, <-
 		host.Seat([]seatwire.Seat{{Owner: c.config.Seat(), Playing: c.config.Seat()}})
 		var guest seatwire.Guest
 		var cipher seatwire.Cipher
-		for range 2 { // The first knock learns the ticket.
-			packet, finish := c.caller.Knock("replica", seatwire.Play)
+		for range 2 { // The first initiation learns the ticket.
+			packet, finish := c.caller.Initiation("replica", seatwire.Play)
 			var reply []byte
 			guest, reply, _ = host.Admit(packet, time.Now())
 			cipher, err = finish(reply)

@@ -31,10 +31,10 @@ type NextKeyVote struct {
 const sectionEpochs, sectionEndorsement, sectionSetups, sectionVote, sectionNextKey = 1, 2, 3, 4, 5
 
 const (
-	executedSize = 3 * 32
-	setupRunSize = 1 + 8
+	executedSize   = 3 * 32
+	setupRangeSize = 1 + 8
 	// backingSectionsSize is what the sections take, apart from the epochs themselves.
-	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize) + (1 + 4 + 4 + MaxNodes*setupRunSize) +
+	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize) + (1 + 4 + 4 + MaxNodes*setupRangeSize) +
 		(1 + 4 + chain.MaxVoteSize + ed25519.SignatureSize) + (1 + 4 + ed25519.PublicKeySize + ed25519.SignatureSize)
 )
 
@@ -61,17 +61,17 @@ func (b Backing) ShownBy(h Head) bool {
 	return (h.Backed || !b.Backs(h.Settlement)) && h.BackedTo >= b.LastEpoch()
 }
 
-// setupRun gives the Setup of a backing's epochs from one index on. Only a switch changes that, so the runs fit the Slack.
-type setupRun struct {
+// setupRange gives the Setup of a backing's epochs from one index on. Only a switch changes that, so the runs fit the Slack.
+type setupRange struct {
 	first uint8
 	setup uint64
 }
 
-func setupRuns(epochs []worklist.Executed) (runs []setupRun) {
+func setupRanges(epochs []worklist.Executed) (runs []setupRange) {
 	var last uint64
 	for i, e := range epochs {
 		if e.Setup != last {
-			runs, last = append(runs, setupRun{uint8(i), e.Setup}), e.Setup
+			runs, last = append(runs, setupRange{uint8(i), e.Setup}), e.Setup
 		}
 	}
 	return runs
@@ -79,13 +79,13 @@ func setupRuns(epochs []worklist.Executed) (runs []setupRun) {
 
 // readSetups takes only the runs that writeSections would give.
 func (b *Backing) readSetups(r *wire.Reader) {
-	runs := wire.ReadList(r, setupRunSize, func(r *wire.Reader) setupRun { return setupRun{r.U8(), r.U64()} })
+	runs := wire.ReadList(r, setupRangeSize, func(r *wire.Reader) setupRange { return setupRange{r.U8(), r.U64()} })
 	for _, run := range runs {
 		for i := int(run.first); i < len(b.Epochs); i++ {
 			b.Epochs[i].Setup = run.setup
 		}
 	}
-	if len(runs) == 0 || !slices.Equal(runs, setupRuns(b.Epochs)) {
+	if len(runs) == 0 || !slices.Equal(runs, setupRanges(b.Epochs)) {
 		r.Fail()
 	}
 }
@@ -100,9 +100,9 @@ func (b Backing) writeSections(w *wire.Writer) {
 	if e := b.Endorsement; e.Epoch != 0 {
 		w.Section(sectionEndorsement, func(w *wire.Writer) { w.U64(e.Epoch); w.Raw(e.Signature[:]) })
 	}
-	if runs := setupRuns(b.Epochs); len(runs) > 0 {
+	if runs := setupRanges(b.Epochs); len(runs) > 0 {
 		w.Section(sectionSetups, func(w *wire.Writer) {
-			wire.WriteList(w, runs, func(run setupRun, w *wire.Writer) { w.U8(run.first); w.U64(run.setup) })
+			wire.WriteList(w, runs, func(run setupRange, w *wire.Writer) { w.U8(run.first); w.U64(run.setup) })
 		})
 	}
 	if v := b.Vote; v.Valid() {

@@ -18,8 +18,8 @@ import (
 func TestAMessageIsPutTogetherWithinALimitOfBytesAndOfTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMeeting(t)
-		m.knock(seatwire.Fetch, seatwire.Unproved)
-		_, seatCipher, replicaCipher := m.knock(seatwire.Fetch, nil)
+		m.initiation(seatwire.Fetch, seatwire.Unproved)
+		_, seatCipher, replicaCipher := m.initiation(seatwire.Fetch, nil)
 		near, far := net.Pipe()
 		defer near.Close()
 		seat, replica := seatwire.NewConn(near, seatCipher), seatwire.NewConn(far, replicaCipher)
@@ -42,13 +42,13 @@ func TestAMessageIsPutTogetherWithinALimitOfBytesAndOfTime(t *testing.T) {
 	})
 }
 
-func TestAReplyThatNoKnockCouldHaveEarnedIsRefused(t *testing.T) {
+func TestAReplyThatNoInitiationCouldHaveEarnedIsRefused(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Play, seatwire.Unproved)
-	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	packet, _ := m.caller.Initiation("replica", seatwire.Play)
 	_, welcome, _ := m.host.Admit(packet, m.now)
 	for _, reply := range [][]byte{welcome, welcome[:seatwire.HeaderSize], nil} {
-		_, finish := m.caller.Knock("a replica that it has not met", seatwire.Play)
+		_, finish := m.caller.Initiation("a replica that it has not met", seatwire.Play)
 		if _, err := finish(reply); err == nil {
 			t.Errorf("%x is taken for a welcome", reply)
 		}
@@ -92,8 +92,8 @@ func TestTheTimesAreThoseOfTheProtocol(t *testing.T) {
 	}
 }
 
-// A firewall may drop hails, and someone off the path may answer one, but cannot know its echo.
-func TestASeatWhoseHailsGetNoTrueAnswerCallsAllTheSame(t *testing.T) {
+// A firewall may drop token requests, and someone off the path may answer one, but cannot know its echo.
+func TestASeatWhoseTokenRequestsGetNoTrueAnswerCallsAllTheSame(t *testing.T) {
 	needs.RealClock(t)
 	m := newMeeting(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -101,19 +101,19 @@ func TestASeatWhoseHailsGetNoTrueAnswerCallsAllTheSame(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	hails, err := net.ListenPacket("udp", listener.Addr().String())
+	tokenRequests, err := net.ListenPacket("udp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer hails.Close()
+	defer tokenRequests.Close()
 	go func() {
-		hail, nobodys := make([]byte, seatwire.HailSize), seatwire.NewHost(id, m.credentials[0], seatwire.Timing{})
-		_, from, _ := hails.ReadFrom(hail)
-		hail[seatwire.BadgeOffset-1]++
-		_, _ = hails.WriteTo(nobodys.Hailed(hail), from)
+		tokenRequest, nobodys := make([]byte, seatwire.TokenRequestSize), seatwire.NewHost(id, m.credentials[0], seatwire.Timing{})
+		_, from, _ := tokenRequests.ReadFrom(tokenRequest)
+		tokenRequest[seatwire.AdmissionTokenOffset-1]++
+		_, _ = tokenRequests.WriteTo(nobodys.TokenRequested(tokenRequest), from)
 	}()
 	go func() {
-		packet := make([]byte, seatwire.KnockSize)
+		packet := make([]byte, seatwire.InitiationSize)
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			defer conn.Close()
 			_, _ = conn.Read(packet)
@@ -129,14 +129,14 @@ func TestASeatWhoseHailsGetNoTrueAnswerCallsAllTheSame(t *testing.T) {
 }
 
 // Otherwise a replica could be made to flood whoever a datagram names as its sender.
-func TestTheReplyToAHailIsMuchShorterThanItAndSpendsNoTicket(t *testing.T) {
+func TestTheReplyToATokenRequestIsMuchShorterThanItAndSpendsNoTicket(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Play, seatwire.Unproved)
-	packet, _ := m.caller.Knock("replica", seatwire.Play)
-	hail := make([]byte, seatwire.HailSize)
-	copy(hail, packet)
-	if reply := m.host.Hailed(hail); len(reply) == 0 || len(reply) > len(hail)/8 || m.host.Hailed(packet) != nil {
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	packet, _ := m.caller.Initiation("replica", seatwire.Play)
+	tokenRequest := make([]byte, seatwire.TokenRequestSize)
+	copy(tokenRequest, packet)
+	if reply := m.host.TokenRequested(tokenRequest); len(reply) == 0 || len(reply) > len(tokenRequest)/8 || m.host.TokenRequested(packet) != nil {
 		t.Errorf("the reply has %d bytes, or a short datagram has one too", len(reply))
 	}
-	m.knock(seatwire.Play, nil)
+	m.initiation(seatwire.Play, nil)
 }

@@ -19,10 +19,10 @@ func TestEitherEndShakesHandsWithTheLibrarysOwnCurve(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, calling := range []bool{false, true} {
-		caller := p.handshake(calling, knock{})
+		caller := p.handshake(calling, initiation{})
 		host, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256),
-			Pattern:     noise.HandshakeKK, Initiator: !calling, Prologue: slices.Concat(p.chain[:], knock{}.encode()),
+			Pattern:     noise.HandshakeKK, Initiator: !calling, Prologue: slices.Concat(p.chain[:], initiation{}.encode()),
 			StaticKeypair: exchangeKey(there), PeerStatic: exchangeKey(here).Public,
 		})
 		if !calling {
@@ -40,8 +40,8 @@ func TestEitherEndShakesHandsWithTheLibrarysOwnCurve(t *testing.T) {
 	if _, err := (&curve{pair: p}).DH(p.own.Bytes(), make([]byte, 32)); err == nil {
 		t.Error("a point of low order is accepted")
 	}
-	first, _, _, _ := p.handshake(true, knock{}).WriteMessage(nil, nil)
-	if second, _, _, _ := p.handshake(true, knock{}).WriteMessage(nil, nil); bytes.Equal(first, second) {
+	first, _, _, _ := p.handshake(true, initiation{}).WriteMessage(nil, nil)
+	if second, _, _, _ := p.handshake(true, initiation{}).WriteMessage(nil, nil); bytes.Equal(first, second) {
 		t.Error("two handshakes have one ephemeral key")
 	}
 }

@@ -9,20 +9,20 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A call that shows no badge shares a queue with strangers. While they crowd it, the replica's kernel still answers every SYN, but it drops
-// each knock that finds the queue full. TCP would repeat that knock only a few times in a call. So a seat whose knock has been
+// A call that shows no admission token shares a queue with strangers. While they crowd it, the replica's kernel still answers every SYN, but it drops
+// each initiation that finds the queue full. TCP would repeat that initiation only a few times in a call. So a seat whose initiation has been
 // lost sends copies on new connections, until one finds room. A ticket is good once, so at most one of the copies is admitted.
 const (
 	copyPause = 5 * time.Millisecond
-	// mostCopies bounds the connections of one knock. Only a replica that answers SYNs is sent any, so one that is down costs none.
+	// mostCopies bounds the connections of one initiation. Only a replica that answers SYNs is sent any, so one that is down costs none.
 	mostCopies = 400
 )
 
-// Whoever holds a path can lose every knock on purpose, and a NAT before the seat remembers each copy for minutes. He could so
+// Whoever holds a path can lose every initiation on purpose, and a NAT before the seat remembers each copy for minutes. He could so
 // fill its table, and close the other paths too. So each address has an allowance, which grows by one every copyCost up to savedCopies.
 const savedCopies, copyCost = 5 * mostCopies, 50 * time.Millisecond
 
-var errNoMoreCopies = errors.New("too many knocks have been copied to this address")
+var errNoMoreCopies = errors.New("too many handshake initiations have been copied to this address")
 
 func (c *Caller) mayCopy(address string, now time.Time) bool {
 	c.mu.Lock()
@@ -33,7 +33,7 @@ func (c *Caller) mayCopy(address string, now time.Time) bool {
 	return c.copied[address].AllowN(now, 1)
 }
 
-// outcome is how one connection that carried a knock was answered.
+// outcome is how one connection that carried an initiation was answered.
 type outcome struct {
 	conn  *Conn
 	reply []byte
@@ -44,14 +44,14 @@ func (o outcome) welcomed() bool {
 	return o.err == nil && len(o.reply) > HeaderSize && Refusal(o.reply[HeaderSize]) == welcome
 }
 
-// delivery is one knock on its way. Only the goroutine in deliver touches its map.
+// delivery is one initiation on its way. Only the goroutine in deliver touches its map.
 type delivery struct {
 	packet   []byte
-	waiting  map[*Conn]bool // These have been sent the knock, and have had no reply.
+	waiting  map[*Conn]bool // These have been sent the initiation, and have had no reply.
 	outcomes chan outcome   // It has room for that of every connection.
 }
 
-// deliver sends a knock on a connection, and if that loses it, on more that redial makes. It returns the welcome if any
+// deliver sends an initiation on a connection, and if that loses it, on more that redial makes. It returns the welcome if any
 // of them gets one, and otherwise a refusal or an error. It closes all but the connection that it returns, which may be nil.
 func deliver(ctx context.Context, first net.Conn, packet []byte, redial func(context.Context) (net.Conn, error)) outcome {
 	ctx, cancel := context.WithCancel(ctx)
@@ -70,7 +70,7 @@ func deliver(ctx context.Context, first net.Conn, packet []byte, redial func(con
 	for copies := 0; ; {
 		select {
 		case <-due:
-			if copies < mostCopies && knockOverdue(first) {
+			if copies < mostCopies && initiationOverdue(first) {
 				copies++
 				go dialInto(ctx, redial, dialled)
 			}
@@ -110,7 +110,7 @@ func (d *delivery) send(raw net.Conn) {
 // that one's welcome may come later. So it waits for each copy that has reached the replica.
 func (d *delivery) settle(ctx context.Context, best outcome) outcome {
 	delete(d.waiting, best.conn)
-	d.hangUp(func(conn *Conn) bool { return !knockArrived(conn.Conn) })
+	d.hangUp(func(conn *Conn) bool { return !initiationArrived(conn.Conn) })
 	for len(d.waiting) > 0 && !best.welcomed() {
 		select {
 		case o := <-d.outcomes:

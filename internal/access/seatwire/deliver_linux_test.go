@@ -43,7 +43,7 @@ func deafListener(t *testing.T) net.Listener {
 }
 
 // The first copy is admitted, and waits for its tunnel. The second is refused at once, since the ticket is spent.
-func TestTheRefusalOfOneCopyOfAKnockDoesNotLoseTheWelcomeOfAnother(t *testing.T) {
+func TestTheRefusalOfOneCopyOfAnInitiationDoesNotLoseTheWelcomeOfAnother(t *testing.T) {
 	needs.RealClock(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -70,7 +70,7 @@ func TestTheRefusalOfOneCopyOfAKnockDoesNotLoseTheWelcomeOfAnother(t *testing.T)
 	o.conn.Close()
 }
 
-func TestNoCopyIsSentOfAKnockThatArrived(t *testing.T) {
+func TestNoCopyIsSentOfAnInitiationThatArrived(t *testing.T) {
 	needs.RealClock(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
@@ -78,7 +78,7 @@ func TestNoCopyIsSentOfAKnockThatArrived(t *testing.T) {
 	defer slow.Close()
 	conn := must(DialTCP(t.Context(), slow.Addr().String()))
 	must(conn.Write([]byte{1}))
-	for !knockArrived(conn) {
+	for !initiationArrived(conn) {
 		time.Sleep(time.Millisecond)
 	}
 	deliver(ctx, conn, nil, func(context.Context) (net.Conn, error) {
@@ -87,7 +87,7 @@ func TestNoCopyIsSentOfAKnockThatArrived(t *testing.T) {
 	})
 }
 
-// Whoever holds one path answers each SYN and drops each knock. That must cost the other paths none of their copies (bug 340).
+// Whoever holds one path answers each SYN and drops each initiation. That must cost the other paths none of their copies (bug 340).
 func TestOnePathCannotDrawCopiesWithoutEnd(t *testing.T) {
 	needs.RealClock(t)
 	held, other := deafListener(t).Addr().String(), deafListener(t).Addr().String()

@@ -25,24 +25,24 @@ func TestASeatCanHandOverOnlyWhatTheAuthoritySignedAndNoLiarCanHinderIt(t *testi
 	host.Seat([]seatwire.Seat{seatOf(honest, honest), seatOf(liar, liar)})
 	var taken place.Roster
 	host.Informed = func(c place.Certificate) { taken = append(taken, c) }
-	hail := func(from byte, news place.Certificate) []byte {
-		hail, err := seatwire.NewCaller(secret(from), id, chain.KeyOf(secret(authority))).Information(own.Certificate, news)
+	tokenRequest := func(from byte, news place.Certificate) []byte {
+		tokenRequest, err := seatwire.NewCaller(secret(from), id, chain.KeyOf(secret(authority))).Information(own.Certificate, news)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return hail
+		return tokenRequest
 	}
 	second, third, fourth := draw(authority, 1, 2).Certificate, draw(authority, 1, 3).Certificate, draw(authority, 1, 4).Certificate
 
-	host.Hailed(hail(stranger, second))
-	host.Hailed(hail(liar, draw(authority, 6, 2).Certificate)) // There is no such place.
-	host.Hailed(hail(liar, draw(liar, 1, 2).Certificate))
-	host.Hailed(hail(liar, second)) // A forger is not worth a second signature.
-	for i := range seatwire.KnockSize + 1 {
-		altered := hail(honest, second)
+	host.TokenRequested(tokenRequest(stranger, second))
+	host.TokenRequested(tokenRequest(liar, draw(authority, 6, 2).Certificate)) // There is no such place.
+	host.TokenRequested(tokenRequest(liar, draw(liar, 1, 2).Certificate))
+	host.TokenRequested(tokenRequest(liar, second)) // A forger is not worth a second signature.
+	for i := range seatwire.InitiationSize + 1 {
+		altered := tokenRequest(honest, second)
 		altered[i] ^= 1
-		host.Hailed(altered)
-		_, _, _ = host.Admit(hail(honest, second)[:i], time.Now())
+		host.TokenRequested(altered)
+		_, _, _ = host.Admit(tokenRequest(honest, second)[:i], time.Now())
 	}
 	if len(taken) > 0 {
 		t.Fatalf("it takes %v", taken)
@@ -50,9 +50,9 @@ func TestASeatCanHandOverOnlyWhatTheAuthoritySignedAndNoLiarCanHinderIt(t *testi
 
 	// Neither altered packets nor repeated ones, which anyone on the path can send, count against the seat.
 	for _, news := range []place.Certificate{second, second, third, second} {
-		host.Hailed(hail(honest, news))
+		host.TokenRequested(tokenRequest(honest, news))
 	}
-	if _, _, err := host.Admit(hail(honest, fourth), time.Now()); err == nil {
+	if _, _, err := host.Admit(tokenRequest(honest, fourth), time.Now()); err == nil {
 		t.Error("it opens a connection")
 	}
 	if !slices.Equal(taken, place.Roster{second, third, fourth}) {

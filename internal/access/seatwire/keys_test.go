@@ -15,7 +15,7 @@ func TestEachReplicaIsCalledWithWhicheverHeldKeyItNames(t *testing.T) {
 	admitted := func(caller *seatwire.Caller, address string) (playing chain.Key) {
 		n.now = n.now.Add(time.Minute)
 		for range 3 {
-			packet, finish := caller.Knock(address, seatwire.Play)
+			packet, finish := caller.Initiation(address, seatwire.Play)
 			_, reply, _ := n.hosts[address].Admit(packet, n.now)
 			if cipher, err := finish(reply); !errors.Is(err, seatwire.Unproved) {
 				return cipher.Playing

@@ -53,10 +53,10 @@ func seatOf(owner, playing byte) seatwire.Seat {
 	return seatwire.Seat{Owner: chain.KeyOf(secret(owner)), Playing: chain.KeyOf(secret(playing))}
 }
 
-// knock expects a refusal, or with nil an admission. It returns the packet, and the two ends' ciphers.
-func (m *meeting) knock(purpose seatwire.Purpose, want error) (packet []byte, seat, replica seatwire.Cipher) {
+// initiation expects a refusal, or with nil an admission. It returns the packet, and the two ends' ciphers.
+func (m *meeting) initiation(purpose seatwire.Purpose, want error) (packet []byte, seat, replica seatwire.Cipher) {
 	m.t.Helper()
-	packet, finish := m.caller.Knock("replica", purpose)
+	packet, finish := m.caller.Initiation("replica", purpose)
 	guest, reply, refusal := m.host.Admit(packet, m.now)
 	seat, err := finish(reply)
 	if !errors.Is(refusal, want) || !errors.Is(err, want) {
@@ -67,46 +67,46 @@ func (m *meeting) knock(purpose seatwire.Purpose, want error) (packet []byte, se
 
 func TestASeatLearnsItsTicketAndMayDialOnceASecondForEachPurpose(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Play, seatwire.Unproved)
-	m.knock(seatwire.Play, nil)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	m.initiation(seatwire.Play, nil)
 	m.now = m.now.Add(999 * time.Millisecond)
-	m.knock(seatwire.Play, seatwire.TooSoon)
-	m.knock(seatwire.Fetch, seatwire.Unproved)
-	m.knock(seatwire.Fetch, nil)
+	m.initiation(seatwire.Play, seatwire.TooSoon)
+	m.initiation(seatwire.Fetch, seatwire.Unproved)
+	m.initiation(seatwire.Fetch, nil)
 	m.now = m.now.Add(time.Millisecond)
-	m.knock(seatwire.Play, nil)
+	m.initiation(seatwire.Play, nil)
 
 	m.boot(1) // The replica at that address now has another key.
-	m.knock(seatwire.Play, seatwire.Unproved)
-	m.knock(seatwire.Play, nil)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	m.initiation(seatwire.Play, nil)
 	m.host.Seat(nil)
-	m.knock(seatwire.Play, seatwire.Unseated)
+	m.initiation(seatwire.Play, seatwire.Unseated)
 }
 
 func TestOnlyThePlayingKeyIsAdmittedAndANewOneEarnsNoConnection(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Play, seatwire.Unproved)
-	m.knock(seatwire.Play, nil)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	m.initiation(seatwire.Play, nil)
 	m.host.Seat([]seatwire.Seat{seatOf(2, 3), seatOf(1, 3)}) // The other seat has named the new key first.
-	m.knock(seatwire.Play, seatwire.Unproved)
-	m.knock(seatwire.Play, seatwire.Unproved)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	m.initiation(seatwire.Play, seatwire.Unproved)
 
 	m.caller = seatwire.NewCaller(secret(3), id, m.authority)
-	m.knock(seatwire.Play, seatwire.Unseated)
+	m.initiation(seatwire.Play, seatwire.Unseated)
 	m.caller.Owner = chain.KeyOf(secret(1))
-	m.knock(seatwire.Play, seatwire.Unproved)
-	m.knock(seatwire.Play, seatwire.TooSoon)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	m.initiation(seatwire.Play, seatwire.TooSoon)
 	m.now = m.now.Add(time.Second)
-	m.knock(seatwire.Play, nil)
+	m.initiation(seatwire.Play, nil)
 }
 
-func TestAKnockThatWasOverheardOrAlteredIsOfNoUse(t *testing.T) {
+func TestAnInitiationThatWasOverheardOrAlteredIsOfNoUse(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Play, seatwire.Unproved)
-	admitted, _, _ := m.knock(seatwire.Play, nil)
-	tooSoon, _, _ := m.knock(seatwire.Play, seatwire.TooSoon)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	admitted, _, _ := m.initiation(seatwire.Play, nil)
+	tooSoon, _, _ := m.initiation(seatwire.Play, seatwire.TooSoon)
 	m.now = m.now.Add(time.Hour)
-	fresh, _ := m.caller.Knock("replica", seatwire.Play)
+	fresh, _ := m.caller.Initiation("replica", seatwire.Play)
 	useless := [][]byte{admitted, tooSoon, fresh[:len(fresh)-1], append(slices.Clone(fresh), 0)}
 	for i := range fresh {
 		altered := slices.Clone(fresh)
@@ -118,24 +118,24 @@ func TestAKnockThatWasOverheardOrAlteredIsOfNoUse(t *testing.T) {
 			t.Fatalf("%x is admitted", packet)
 		}
 	}
-	m.knock(seatwire.Play, nil) // None of them has used up its ticket or its second.
+	m.initiation(seatwire.Play, nil) // None of them has used up its ticket or its second.
 
 	m.boot(0)
 	if _, _, err := m.host.Admit(admitted, m.now); err == nil {
-		t.Error("a knock is good again after a restart")
+		t.Error("an initiation is good again after a restart")
 	}
 }
 
 func TestOnlyTheChainsOwnReplicasAreBelieved(t *testing.T) {
 	m, other := newMeeting(t), newMeeting(t)
-	packet, finish := m.caller.Knock("replica", seatwire.Play)
+	packet, finish := m.caller.Initiation("replica", seatwire.Play)
 	_, notice, _ := other.host.Admit(packet, m.now)
 	if _, err := finish(notice); err == nil || errors.Is(err, seatwire.Unproved) {
 		t.Errorf("a certificate of another authority's gets %v", err)
 	}
 
-	m.knock(seatwire.Play, seatwire.Unproved)
-	packet, finish = m.caller.Knock("replica", seatwire.Play)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	packet, finish = m.caller.Initiation("replica", seatwire.Play)
 	_, reply, _ := m.host.Admit(packet, m.now)
 	reply[len(reply)-1]++
 	if _, err := finish(reply); !errors.Is(err, seatwire.ErrForged) {
@@ -143,14 +143,14 @@ func TestOnlyTheChainsOwnReplicasAreBelieved(t *testing.T) {
 	}
 
 	m.caller = seatwire.NewCaller(secret(1), chain.ID{8}, m.authority)
-	m.knock(seatwire.Fetch, seatwire.Unproved)
-	m.knock(seatwire.Fetch, seatwire.Unproved)
+	m.initiation(seatwire.Fetch, seatwire.Unproved)
+	m.initiation(seatwire.Fetch, seatwire.Unproved)
 }
 
-func TestNothingMayFollowAKnock(t *testing.T) {
+func TestNothingMayFollowAnInitiation(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Play, seatwire.Unproved)
-	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	packet, _ := m.caller.Initiation("replica", seatwire.Play)
 	if _, _, err := m.host.Admit(append(packet, 0), m.now); !errors.Is(err, seatwire.Unreadable) {
 		t.Errorf("it gets %v", err)
 	}
@@ -158,8 +158,8 @@ func TestNothingMayFollowAKnock(t *testing.T) {
 
 func TestAFrameOpensOnlyInItsPlaceAndUnaltered(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Play, seatwire.Unproved)
-	_, seat, replica := m.knock(seatwire.Play, nil)
+	m.initiation(seatwire.Play, seatwire.Unproved)
+	_, seat, replica := m.initiation(seatwire.Play, nil)
 	frames := replica.Seal(nil, seatwire.Part(make([]byte, seatwire.PieceSize+1)))
 	first, second := frames[:seatwire.FrameSize(frames)], frames[seatwire.FrameSize(frames):]
 	if len(frames) != seatwire.FramedSize(seatwire.PieceSize+1) {
@@ -263,7 +263,7 @@ func FuzzWhatALeaderSigns(f *testing.F) {
 
 func FuzzHandshake(f *testing.F) {
 	m := newMeeting(f)
-	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	packet, _ := m.caller.Initiation("replica", seatwire.Play)
 	_, notice, _ := m.host.Admit(packet, m.now)
 	f.Add(packet)
 	f.Add(notice)
@@ -271,32 +271,32 @@ func FuzzHandshake(f *testing.F) {
 		if _, _, err := m.host.Admit(data, m.now); err == nil {
 			t.Fatal("a stranger is admitted")
 		}
-		_, finish := m.caller.Knock("replica", seatwire.Play)
+		_, finish := m.caller.Initiation("replica", seatwire.Play)
 		if _, err := finish(data); err == nil {
 			t.Fatal("a stranger is taken for a replica")
 		}
 	})
 }
 
-// A hail is answered by a notice, which is read as the reply to a knock is.
-func FuzzHail(f *testing.F) {
+// A token request is answered by a notice, which is read as the reply to an initiation is.
+func FuzzTokenRequest(f *testing.F) {
 	m := newMeeting(f)
 	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Fetch} {
-		packet, _ := m.caller.Knock("replica", purpose)
-		f.Add(packet, seatwire.HailSize)
+		packet, _ := m.caller.Initiation("replica", purpose)
+		f.Add(packet, seatwire.TokenRequestSize)
 	}
 	const echo = 8
 	f.Fuzz(func(t *testing.T, start []byte, length int) {
-		hail := make([]byte, uint(length)%(2*seatwire.HailSize))
-		copy(hail, start)
-		reply := m.host.Hailed(hail)
+		tokenRequest := make([]byte, uint(length)%(2*seatwire.TokenRequestSize))
+		copy(tokenRequest, start)
+		reply := m.host.TokenRequested(tokenRequest)
 		if reply == nil {
 			return
 		}
-		if len(reply) > len(hail)/8 || !bytes.Equal(reply, m.host.Hailed(hail)) {
-			t.Fatalf("%d bytes earn %d, or change the next reply", len(hail), len(reply))
+		if len(reply) > len(tokenRequest)/8 || !bytes.Equal(reply, m.host.TokenRequested(tokenRequest)) {
+			t.Fatalf("%d bytes earn %d, or change the next reply", len(tokenRequest), len(reply))
 		}
-		_, finish := m.caller.Knock("replica", seatwire.Play)
+		_, finish := m.caller.Initiation("replica", seatwire.Play)
 		_, err := finish(append(make([]byte, seatwire.HeaderSize), reply[echo:]...))
 		if !errors.Is(err, seatwire.Unproved) && !errors.Is(err, seatwire.Unseated) {
 			t.Fatalf("the reply is read as %v", err)
@@ -307,7 +307,7 @@ func FuzzHail(f *testing.F) {
 // Nothing vouches for a notice, so whatever one says, the next true one must put the seat right.
 func FuzzNotice(f *testing.F) {
 	m := newMeeting(f)
-	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	packet, _ := m.caller.Initiation("replica", seatwire.Play)
 	for replica := range 2 {
 		m.boot(replica)
 		_, notice, _ := m.host.Admit(packet, m.now)
@@ -316,7 +316,7 @@ func FuzzNotice(f *testing.F) {
 	f.Fuzz(func(t *testing.T, notice []byte) {
 		m.now = m.now.Add(time.Minute)
 		for try := range 3 {
-			packet, finish := m.caller.Knock("replica", seatwire.Play)
+			packet, finish := m.caller.Initiation("replica", seatwire.Play)
 			reply := notice
 			if try > 0 {
 				_, reply, _ = m.host.Admit(packet, m.now)

@@ -15,7 +15,7 @@ type Settlement struct {
 	TargetEnd chain.StateRoot
 	// Latest is the newest confirmed epoch. Before the first it has only an end, which is the genesis's state.
 	Latest  Epoch
-	Before  chain.Hash // This is the hash of the annal of the epoch before Latest, which vouches for the older ones.
+	Before  chain.Hash // This is the hash of the epoch header of the epoch before Latest, which vouches for the older ones.
 	Pending []Epoch    // These follow Latest, and end with the newest closed epoch.
 	// OpenTerms are those of the open epoch. NextTerms have been announced, and are zero if none have.
 	OpenTerms chain.Enactment

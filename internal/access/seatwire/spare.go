@@ -7,27 +7,27 @@ import (
 )
 
 // A spare call is for a path that has lost a packet. Where the seat or the replica is only slow, it must cost next to nothing, or
-// every seat's spare calls would keep both slow. So a seat makes none while the replica is answering, and one whose hails get
-// no answer opens no connection. It does only on a path that drops hails, as the last call that was admitted has shown.
+// every seat's spare calls would keep both slow. So a seat makes none while the replica is answering, and one whose token requests get
+// no answer opens no connection. It does only on a path that drops token requests, as the last call that was admitted has shown.
 
 // SpareCallGap is how long a seat that lacks a playing connection waits for an answer before it begins a spare call.
 const SpareCallGap = 250 * time.Millisecond
 
-var errUnanswered = errors.New("no hail was answered")
+var errUnanswered = errors.New("no token request was answered")
 
 // path is what the calls to play have shown of the way to one address.
 type path struct {
-	answered   time.Time // The last notice came then.
-	dropsHails bool
-	found      []string // Its name last stood for these. A spare call goes by them, since a name server may be slow.
+	answered           time.Time // The last notice came then.
+	dropsTokenRequests bool
+	found              []string // Its name last stood for these. A spare call goes by them, since a name server may be slow.
 }
 
 // CallSpare is a call to play that begins beside others.
 func (c *Caller) CallSpare(ctx context.Context, address string) (*Conn, error) {
-	if c.pathTo(address).dropsHails {
-		return c.call(ctx, address, Play, hastyHails)
+	if c.pathTo(address).dropsTokenRequests {
+		return c.call(ctx, address, Play, hastyTokenRequests)
 	}
-	return c.call(ctx, address, Play, briefHails)
+	return c.call(ctx, address, Play, briefTokenRequests)
 }
 
 // Answered is when a notice last came from an address for a call to play.
@@ -47,6 +47,6 @@ func (c *Caller) notePath(address string, change func(*path)) {
 	c.paths[address] = p
 }
 
-func (c *Caller) noteAdmitted(address string, hailed bool) {
-	c.notePath(address, func(p *path) { p.dropsHails = !hailed })
+func (c *Caller) noteAdmitted(address string, tokenRequested bool) {
+	c.notePath(address, func(p *path) { p.dropsTokenRequests = !tokenRequested })
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-// The port has a listener that answers no hail, and hangs up on every connection.
-func TestASpareCallWithNoAnswerConnectsOnlyWhereHailsAreDropped(t *testing.T) {
+// The port has a listener that answers no token request, and hangs up on every connection.
+func TestASpareCallWithNoAnswerConnectsOnlyWhereTokenRequestsAreDropped(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -25,16 +25,16 @@ func TestASpareCallWithNoAnswerConnectsOnlyWhereHailsAreDropped(t *testing.T) {
 		}
 	}()
 	caller, address := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{}), listener.Addr().String()
-	for _, hailed := range []bool{true, false} {
-		caller.noteAdmitted(address, hailed)
-		if _, err := caller.CallSpare(t.Context(), address); err == nil || errors.Is(err, errUnanswered) != hailed {
-			t.Errorf("where hails were answered (%v), it ends with %v", hailed, err)
+	for _, tokenRequested := range []bool{true, false} {
+		caller.noteAdmitted(address, tokenRequested)
+		if _, err := caller.CallSpare(t.Context(), address); err == nil || errors.Is(err, errUnanswered) != tokenRequested {
+			t.Errorf("where token requests were answered (%v), it ends with %v", tokenRequested, err)
 		}
 	}
 }
 
-// answerHailsAfter returns the port of a replica that answers each hail late, and with no notice.
-func answerHailsAfter(t *testing.T, delay time.Duration) (port string) {
+// answerTokenRequestsAfter returns the port of a replica that answers each token request late, and with no notice.
+func answerTokenRequestsAfter(t *testing.T, delay time.Duration) (port string) {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -42,12 +42,12 @@ func answerHailsAfter(t *testing.T, delay time.Duration) (port string) {
 	t.Cleanup(func() { socket.Close() })
 	go func() {
 		for {
-			hail := make([]byte, HailSize)
-			_, from, err := socket.ReadFrom(hail)
+			tokenRequest := make([]byte, TokenRequestSize)
+			_, from, err := socket.ReadFrom(tokenRequest)
 			if err != nil {
 				return
 			}
-			time.AfterFunc(delay, func() { _, _ = socket.WriteTo(echo(hail), from) })
+			time.AfterFunc(delay, func() { _, _ = socket.WriteTo(echo(tokenRequest), from) })
 		}
 	}()
 	_, port, _ = net.SplitHostPort(socket.LocalAddr().String())
@@ -58,7 +58,7 @@ func answerHailsAfter(t *testing.T, delay time.Duration) (port string) {
 func TestASpareCallWaitsOutAQueueThatTheProbesAllow(t *testing.T) { // bug 3401
 	needs.RealClock(t)
 	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
-	if _, err := caller.CallSpare(t.Context(), "127.0.0.1:"+answerHailsAfter(t, 300*time.Millisecond)); errors.Is(err, errUnanswered) {
+	if _, err := caller.CallSpare(t.Context(), "127.0.0.1:"+answerTokenRequestsAfter(t, 300*time.Millisecond)); errors.Is(err, errUnanswered) {
 		t.Error(err)
 	}
 }
@@ -66,7 +66,7 @@ func TestASpareCallWaitsOutAQueueThatTheProbesAllow(t *testing.T) { // bug 3401
 func TestASpareCallNeedsNoNameServer(t *testing.T) { // bug 3402
 	needs.RealClock(t)
 	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
-	address := "replica:" + answerHailsAfter(t, 0)
+	address := "replica:" + answerTokenRequestsAfter(t, 0)
 	caller.lookUp = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
 	_, _ = caller.Call(t.Context(), address, Play) // The reply is no notice.
 	caller.lookUp = func(context.Context, string) ([]string, error) { return nil, context.DeadlineExceeded }
@@ -74,7 +74,7 @@ func TestASpareCallNeedsNoNameServer(t *testing.T) { // bug 3402
 		if _, err := caller.CallSpare(t.Context(), address); errors.Is(err, errUnanswered) {
 			t.Error(err)
 		}
-		_, _, _ = caller.exchange(t.Context(), address, make([]byte, HailSize), patientHails)
+		_, _, _ = caller.exchange(t.Context(), address, make([]byte, TokenRequestSize), patientTokenRequests)
 	}
 }
 
@@ -82,7 +82,7 @@ func TestASpareCallNeedsNoNameServer(t *testing.T) { // bug 3402
 func TestSpareCallsFindAReplicaThatHasMoved(t *testing.T) { // bug 3521
 	needs.RealClock(t)
 	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
-	address := "replica:" + answerHailsAfter(t, 0)
+	address := "replica:" + answerTokenRequestsAfter(t, 0)
 	var err error
 	for _, ip := range []string{"127.0.0.2", "127.0.0.1", "127.0.0.1"} {
 		caller.lookUp = func(context.Context, string) ([]string, error) { return []string{ip}, nil }

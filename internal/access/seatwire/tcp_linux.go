@@ -17,7 +17,7 @@ import (
 func tuneCall(_, _ string, c syscall.RawConn) error {
 	return c.Control(func(fd uintptr) {
 		// Silent callers can force a replica into SYN cookies, and it then accepts a connection
-		// before its first packet has come. So the knock travels with the last packet of TCP's handshake.
+		// before its first packet has come. So the initiation travels with the last packet of TCP's handshake.
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1)
 		// Answers that wait in the kernel cannot be passed when a new turn begins, so few may.
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256<<10)
@@ -25,28 +25,28 @@ func tuneCall(_, _ string, c syscall.RawConn) error {
 	})
 }
 
-// tuneBadgedCall also puts the knock in the SYN, where the replica's kernel looks for its badge. That kernel
+// tuneCallWithToken also puts the initiation in the SYN, where the replica's kernel looks for its admission token. That kernel
 // does not keep it, so ours sends it again at the end of TCP's handshake. If the SYN is lost, the next goes without it.
-func tuneBadgedCall(network, address string, c syscall.RawConn) error {
+func tuneCallWithToken(network, address string, c syscall.RawConn) error {
 	return errors.Join(tuneCall(network, address, c), c.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
 	}))
 }
 
-// tuneHail has the kernel disregard what it has been told of a path. A stranger's forged error would otherwise have each hail sent
-// in fragments, and he can fill a replica's room for those. No such error can split a hail over IPv6, where every path carries one.
-func tuneHail(_, _ string, c syscall.RawConn) error {
+// tuneTokenRequest has the kernel disregard what it has been told of a path. A stranger's forged error would otherwise have each token request sent
+// in fragments, and he can fill a replica's room for those. No such error can split a token request over IPv6, where every path carries one.
+func tuneTokenRequest(_, _ string, c syscall.RawConn) error {
 	return c.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT)
 	})
 }
 
-// knockArrived reports whether the other end's kernel has acknowledged some of what a connection has sent. The SYN counts as one byte.
-func knockArrived(conn net.Conn) bool { return stateOf(conn).Bytes_acked > 1 }
+// initiationArrived reports whether the other end's kernel has acknowledged some of what a connection has sent. The SYN counts as one byte.
+func initiationArrived(conn net.Conn) bool { return stateOf(conn).Bytes_acked > 1 }
 
-// knockOverdue reports whether a connection is made, and its knock should have been acknowledged by now.
-func knockOverdue(conn net.Conn) bool {
+// initiationOverdue reports whether a connection is made, and its initiation should have been acknowledged by now.
+func initiationOverdue(conn net.Conn) bool {
 	const established, slack = 1, 10 * time.Millisecond
 	state := stateOf(conn)
 	roundTrip, silence := time.Duration(state.Rtt)*time.Microsecond, time.Duration(state.Last_ack_recv)*time.Millisecond
@@ -90,8 +90,8 @@ func CheckBBR() error {
 	return nil
 }
 
-// CheckBadges returns an error if the kernel will not put data in a SYN, which is where a call shows its badge.
-func CheckBadges() error {
+// CheckAdmissionTokens returns an error if the kernel will not put data in a SYN, which is where a call shows its admission token.
+func CheckAdmissionTokens() error {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err == nil {
 		err = errors.Join(unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1), unix.Close(fd))

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-func TestACallSendsWithBBRAndKeepsTheLastPacketOfItsHandshakeForTheKnock(t *testing.T) {
+func TestACallSendsWithBBRAndKeepsTheLastPacketOfItsHandshakeForTheInitiation(t *testing.T) {
 	needs.RealClock(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -26,7 +26,7 @@ func TestACallSendsWithBBRAndKeepsTheLastPacketOfItsHandshakeForTheKnock(t *test
 		// The kernel sends that packet by itself after 200 ms.
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil || info.Segs_out != 1 && info.Last_ack_recv < 150 {
-			t.Errorf("%d packets have been sent before the knock: %v", info.Segs_out, err)
+			t.Errorf("%d packets have been sent before the initiation: %v", info.Segs_out, err)
 		}
 		name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		if (name == "bbr") != (CheckBBR() == nil) {

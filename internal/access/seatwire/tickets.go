@@ -10,11 +10,11 @@ import (
 const twins = 2
 
 // tickets says which ticket each of a seat's processes must show next, for one purpose. Twins have one each. If they shared
-// one, whoever held the paths of the first could spend its knocks so that the ticket changed under every call of the second.
+// one, whoever held the paths of the first could spend its initiations so that the ticket changed under every call of the second.
 type tickets struct {
-	held []heldTicket // These are of the processes that knocked last, newest first. There are at most twins.
-	// newcomers is for any other process. It changes whenever one of those knocks, and only then is a process
-	// forgotten. So no knock that was drawn earlier becomes good when its process counts as a newcomer again.
+	held []heldTicket // These are of the processes that initiated last, newest first. There are at most twins.
+	// newcomers is for any other process. It changes whenever one of those initiations, and only then is a process
+	// forgotten. So no initiation that was drawn earlier becomes good when its process counts as a newcomer again.
 	newcomers uint64
 }
 
@@ -35,7 +35,7 @@ func (t *tickets) of(process uint32) uint64 {
 	return t.held[i].ticket
 }
 
-// renew gives a process its next ticket, once it has proved a knock.
+// renew gives a process its next ticket, once it has proved an initiation.
 func (t *tickets) renew(process uint32, next uint64) {
 	i := t.find(process)
 	if i < 0 {
@@ -53,7 +53,7 @@ type pace struct {
 }
 
 // after judges a proved call. The twin of the last caller may come one redial early, which the call after that makes up for.
-// So a validator is admitted whenever two redials have passed since its own last call, whatever is done with its twin's knocks.
+// So a validator is admitted whenever two redials have passed since its own last call, whatever is done with its twin's initiations.
 func (p pace) after(process uint32, now time.Time, redial time.Duration) (_ pace, admitted bool) {
 	earliest := p.next
 	if p.last != nil && *p.last != process {

@@ -33,12 +33,12 @@ func (n network) start() *seatwire.Caller {
 	return caller
 }
 
-// call knocks as often as Caller.Call does.
+// call initiations as often as Caller.Call does.
 func (n network) call(caller *seatwire.Caller, address string, purpose seatwire.Purpose) (packet []byte, err error) {
 	err = seatwire.Unproved
 	for try := 0; try < 4 && errors.Is(err, seatwire.Unproved); try++ {
 		var finish func([]byte) (seatwire.Cipher, error)
-		packet, finish = caller.Knock(address, purpose)
+		packet, finish = caller.Initiation(address, purpose)
 		_, reply, _ := n.hosts[address].Admit(packet, n.now)
 		_, err = finish(reply)
 	}
@@ -56,39 +56,39 @@ func (n network) mustCall(address string, purpose seatwire.Purpose) []byte {
 
 // notice is what anyone can fetch from a replica, with the ticket raised by some number.
 func (n network) notice(address string, purpose seatwire.Purpose, ahead uint64) []byte {
-	spoilt, _ := n.caller.Knock(address, purpose) // He repeats the fields that name the seat's process.
-	spoilt[seatwire.KnockSize-1]++
+	spoilt, _ := n.caller.Initiation(address, purpose) // He repeats the fields that name the seat's process.
+	spoilt[seatwire.InitiationSize-1]++
 	_, frame, _ := n.hosts[address].Admit(spoilt, n.now)
 	ticket := frame[seatwire.HeaderSize+2:]
 	binary.LittleEndian.PutUint64(ticket, binary.LittleEndian.Uint64(ticket)+ahead)
 	return frame
 }
 
-func TestNoKnockForOneReplicaIsSentOnThePathToAnother(t *testing.T) {
+func TestNoInitiationForOneReplicaIsSentOnThePathToAnother(t *testing.T) {
 	n := newNetwork(t)
-	_, finish := n.caller.Knock("2", seatwire.Play)
+	_, finish := n.caller.Initiation("2", seatwire.Play)
 	_, err := finish(n.notice("1", seatwire.Play, 0))
 	if !errors.Is(err, seatwire.ErrMisplaced) {
 		t.Errorf("the other replica's notice gets %v", err)
 	}
-	packet, _ := n.caller.Knock("2", seatwire.Play)
+	packet, _ := n.caller.Initiation("2", seatwire.Play)
 	_, _, err = n.hosts["1"].Admit(packet, n.now)
 	if err == nil {
-		t.Error("the other replica admits the next knock")
+		t.Error("the other replica admits the next initiation")
 	}
 }
 
-// He answers each knock with a notice of a ticket yet to come.
-func TestOfTheKnocksThatAreKeptOnAPathOnlyOneIsEverGood(t *testing.T) {
+// He answers each initiation with a notice of a ticket yet to come.
+func TestOfTheInitiationsThatAreKeptOnAPathOnlyOneIsEverGood(t *testing.T) {
 	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Fetch} {
 		n := newNetwork(t)
 		n.mustCall("1", seatwire.Play)
 		var kept [][]byte
 		for i := range uint64(30) {
-			packet, finish := n.caller.Knock("2", purpose)
+			packet, finish := n.caller.Initiation("2", purpose)
 			kept = append(kept, packet)
 			reply := n.notice("2", purpose, i/3)
-			_, _ = finish(reply) // Only the next knock matters.
+			_, _ = finish(reply) // Only the next initiation matters.
 		}
 		good := 0
 		for _, packet := range slices.Repeat(kept, 3) {
@@ -99,13 +99,13 @@ func TestOfTheKnocksThatAreKeptOnAPathOnlyOneIsEverGood(t *testing.T) {
 			}
 		}
 		if good != 1 {
-			t.Errorf("for purpose %d, %d of his knocks are admitted", purpose, good)
+			t.Errorf("for purpose %d, %d of his initiations are admitted", purpose, good)
 		}
 	}
 }
 
-// He holds the paths of one, and spends its next knock the moment that the replica would admit a call.
-func TestTheKnocksOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
+// He holds the paths of one, and spends its next initiation the moment that the replica would admit a call.
+func TestTheInitiationsOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
 	n := newNetwork(t)
 	twin := n.start()
 	for step := range 30 {
@@ -122,7 +122,7 @@ func TestTheKnocksOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
 	t.Error("the twin is kept out")
 }
 
-// A validator that calls for relays at each follower in turn comes back to one only after many seconds. He spends a knock just before each visit.
+// A validator that calls for relays at each follower in turn comes back to one only after many seconds. He spends an initiation just before each visit.
 func TestATwinThatCallsSeldomIsNeverTooSoon(t *testing.T) {
 	n := newNetwork(t)
 	twin := n.start()
@@ -139,8 +139,8 @@ func TestATwinThatCallsSeldomIsNeverTooSoon(t *testing.T) {
 	}
 }
 
-// He spends a knock of the held validator's between each notice to its twin and the knock that follows.
-func TestTheKnocksOfOneValidatorCannotSpoilItsTwinsTicket(t *testing.T) {
+// He spends an initiation of the held validator's between each notice to its twin and the initiation that follows.
+func TestTheInitiationsOfOneValidatorCannotSpoilItsTwinsTicket(t *testing.T) {
 	n := newNetwork(t)
 	n.mustCall("1", seatwire.Play)
 	for restart := range 3 {
@@ -150,7 +150,7 @@ func TestTheKnocksOfOneValidatorCannotSpoilItsTwinsTicket(t *testing.T) {
 			err := error(seatwire.Unproved)
 			for try := 0; try < 4 && errors.Is(err, seatwire.Unproved); try++ {
 				_, _ = n.call(n.caller, "1", seatwire.Play) // Even one that is too soon spends a ticket.
-				packet, finish := twin.Knock("1", seatwire.Play)
+				packet, finish := twin.Initiation("1", seatwire.Play)
 				_, reply, _ := n.hosts["1"].Admit(packet, n.now)
 				_, err = finish(reply)
 			}
@@ -161,8 +161,8 @@ func TestTheKnocksOfOneValidatorCannotSpoilItsTwinsTicket(t *testing.T) {
 	}
 }
 
-// Each knock is repeated after its process has been forgotten, and so counts as a newcomer again.
-func TestNamingMoreProcessesEarnsOneCallInAllAndMakesNoKnockGoodAgain(t *testing.T) {
+// Each initiation is repeated after its process has been forgotten, and so counts as a newcomer again.
+func TestNamingMoreProcessesEarnsOneCallInAllAndMakesNoInitiationGoodAgain(t *testing.T) {
 	n := newNetwork(t)
 	const seconds = 20
 	var admitted [][]byte
@@ -180,7 +180,7 @@ func TestNamingMoreProcessesEarnsOneCallInAllAndMakesNoKnockGoodAgain(t *testing
 		n.now = n.now.Add(time.Minute)
 		_, _, err := n.hosts["1"].Admit(packet, n.now)
 		if err == nil {
-			t.Fatal("a knock is admitted twice")
+			t.Fatal("an initiation is admitted twice")
 		}
 	}
 }

@@ -85,8 +85,8 @@ func (c *checker) splitEpochs() []*epoch {
 	return epochs
 }
 
-// place is where the blocks hold a move.
-type place struct {
+// movePosition is where the blocks hold a move.
+type movePosition struct {
 	height uint64
 	epoch  uint64 // that was open
 	number uint32 // among the epoch's withdrawals, if it is one
@@ -94,8 +94,8 @@ type place struct {
 }
 
 // indexMoves finds each applied move by its id.
-func (c *checker) indexMoves() map[chain.MoveID]place {
-	applied := map[chain.MoveID]place{}
+func (c *checker) indexMoves() map[chain.MoveID]movePosition {
+	applied := map[chain.MoveID]movePosition{}
 	for _, b := range c.blocks {
 		number := b.Outcome.FirstWithdrawal
 		for _, e := range b.Entries {
@@ -103,7 +103,7 @@ func (c *checker) indexMoves() map[chain.MoveID]place {
 			if first, ok := applied[id]; ok {
 				c.report(AppliedTwice, b.Height, "%s %s was applied in block %d already", kind, id, first.height)
 			} else {
-				applied[id] = place{b.Height, b.Outcome.Epoch, number, kind}
+				applied[id] = movePosition{b.Height, b.Outcome.Epoch, number, kind}
 			}
 			if kind == chain.KindWithdraw {
 				number++

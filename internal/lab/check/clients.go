@@ -97,7 +97,7 @@ type traffic struct {
 
 // checkSubmissions holds each answer against the blocks, and then each applied
 // move against the answers.
-func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
+func (c *checker) checkSubmissions(applied map[chain.MoveID]movePosition) traffic {
 	t := traffic{
 		refused: map[string]int{}, saving: map[uint64][]time.Duration{},
 		requests: map[uint64]map[uint32]request{}, bidding: map[uint64][]uint64{},
@@ -155,7 +155,7 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 }
 
 // time adds an applied move to the figures, if it is a user's withdrawal.
-func (c *checker) time(t *traffic, e chain.Entry, f *fate, at place) {
+func (c *checker) time(t *traffic, e chain.Entry, f *fate, at movePosition) {
 	if f == nil || f.sent.IsZero() {
 		return
 	}
@@ -256,7 +256,7 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 }
 
 // checkReceipt holds an acknowledgement to the block that it names.
-func (c *checker) checkReceipt(s *opened, r chain.Receipt, applied map[chain.MoveID]place) {
+func (c *checker) checkReceipt(s *opened, r chain.Receipt, applied map[chain.MoveID]movePosition) {
 	if r.Reason != chain.OK && !r.Saved() {
 		return
 	}

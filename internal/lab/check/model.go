@@ -65,17 +65,17 @@ type model struct {
 	closedAtRecord      uint64 // the newest epoch that was closed by the end of that block
 	signedSinceAt       uint64 // the last block that agreed on a later epoch
 
-	last       *claim // the last confirmed, or one that stands for the genesis
-	lastAnnal  chain.Hash
-	pending    []*game          // by epoch, and then in their parents' order
-	byID       map[uint64]*game // every game that there has been
-	outboxes   []*outbox        // of every closed epoch
-	confirmed  uint64
-	burntBonds uint64
-	knownPaid  uint64 // paid brings it up to date
-	target     uint64
-	recorded   uint64 // the newest epoch whose end state the replicas hold
-	recording  uint64 // the same as the next header has it, which counts from the end of that block
+	last            *claim // the last confirmed, or one that stands for the genesis
+	lastEpochHeader chain.Hash
+	pending         []*game          // by epoch, and then in their parents' order
+	byID            map[uint64]*game // every game that there has been
+	outboxes        []*outbox        // of every closed epoch
+	confirmed       uint64
+	burntBonds      uint64
+	knownPaid       uint64 // paid brings it up to date
+	target          uint64
+	recorded        uint64 // the newest epoch whose end state the replicas hold
+	recording       uint64 // the same as the next header has it, which counts from the end of that block
 }
 
 type room struct{ moves, laneMoves, laneBytes uint64 }

@@ -60,7 +60,7 @@ func (t timeline) before(at time.Time) sighting {
 
 // checkReads makes sure that each read is of a committed block, no older than
 // any seen before it began. The model checks those of accounts as it goes.
-func (c *checker) checkReads(applied map[chain.MoveID]place, settled settlements) {
+func (c *checker) checkReads(applied map[chain.MoveID]movePosition, settled settlements) {
 	for _, client := range c.Clients {
 		for _, r := range client.Reads {
 			if seen := c.timelines[client.Host].before(r.Began); r.Height < seen.height {
@@ -83,7 +83,7 @@ func (c *checker) checkReads(applied map[chain.MoveID]place, settled settlements
 }
 
 // withdrawalAt is how far a withdrawal had come after the block at height.
-func (c *checker) withdrawalAt(height uint64, id chain.MoveID, applied map[chain.MoveID]place, settled settlements) record.Withdrawal {
+func (c *checker) withdrawalAt(height uint64, id chain.MoveID, applied map[chain.MoveID]movePosition, settled settlements) record.Withdrawal {
 	w := record.Withdrawal{ID: id}
 	at, ok := applied[id]
 	if !ok || at.kind != chain.KindWithdraw || at.height > height {

@@ -179,11 +179,11 @@ func (m *model) confirm(g *game) {
 	m.last, m.confirmed = winner, g.epoch
 	m.dropVotes(winner.End, !g.settled)
 
-	annal := chain.Annal{Start: g.inputs.Start, Inbox: out.inbox, Before: m.lastAnnal}
-	m.lastAnnal = annal.Hash()
+	epochHeader := chain.EpochHeader{Start: g.inputs.Start, Inbox: out.inbox, Before: m.lastEpochHeader}
+	m.lastEpochHeader = epochHeader.Hash()
 	if m.RecordEpochs > 0 {
 		m.outcome.Conclusions = append(m.outcome.Conclusions, chain.Conclusion{
-			Annal: annal, OpenedAt: out.opened, ClosedAt: out.closed, Withdrawals: out.withdrawals, Claims: uint32(len(g.claims)),
+			EpochHeader: epochHeader, OpenedAt: out.opened, ClosedAt: out.closed, Withdrawals: out.withdrawals, Claims: uint32(len(g.claims)),
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 // even while those are down. They lie below the range from which systems pick
 // the near end of a connection, and each is marked as taken, for any other
 // cluster on this machine, by holding a UDP port in the next range.
-// The UDP port of its own number must stay free, since a replica answers hails on that.
+// The UDP port of its own number must stay free, since a replica answers token requests on that.
 type Ports struct{ marks []net.PacketConn }
 
 // Take returns n addresses.

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAReplicaCanAnswerHailsAtAnAddressThatWasTaken(t *testing.T) {
+func TestAReplicaCanAnswerTokenRequestsAtAnAddressThatWasTaken(t *testing.T) {
 	var ports Ports
 	defer ports.Release()
 	addrs, err := ports.Take(1)

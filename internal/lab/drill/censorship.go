@@ -10,7 +10,7 @@ import (
 // censorship applies the scenario's censors: it keeps their budgets, and fills
 // the blocks that they censor. Its methods are called with the run's lock held.
 type censorship struct {
-	*run
+	*runner
 	censors []*censor
 	changed chan struct{} // closed when the director has acted on a block, or a fault has struck
 	imposed []uint64      // the blocks that the scenario kept every honest validator out of

@@ -40,7 +40,7 @@ var serial = regexp.MustCompile(`[0-9a-f]{8,}|[0-9]+`)
 // drawFile draws a kind of file, and then a file of that kind, so that a
 // manifest is hit as often as all the tables together. It leaves out empty
 // files, and logs that were moved aside.
-func drawFile(random *rand.Rand, files map[string]stamp) (path string, ok bool) {
+func drawFile(random *rand.Rand, files map[string]fileVersion) (path string, ok bool) {
 	kinds := map[string][]string{}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		if files[path].size > 0 && !strings.Contains(path, ".damaged-") {
@@ -59,7 +59,7 @@ func drawFile(random *rand.Rand, files map[string]stamp) (path string, ok bool) 
 // there is none, the Damage names no file.
 func damageFile(random *rand.Rand, dir string, action scenario.Action) (Damage, error) {
 	for range 100 { // a running node may delete the file that was drawn
-		files := stamps(dir)
+		files := fileVersions(dir)
 		path, ok := drawFile(random, files)
 		if !ok {
 			break
@@ -165,7 +165,7 @@ func auditArchive(dir string, id chain.ID, floor uint64, head *api.StatusRespons
 		return err
 	}
 	defer a.Close()
-	if _, err := a.Restore(func(archive.Marked) error { return nil }); err != nil {
+	if _, err := a.Restore(func(archive.Positioned) error { return nil }); err != nil {
 		return err
 	}
 	a.Reach(head.Height)

@@ -18,9 +18,9 @@ import (
 )
 
 func TestEachKindOfFileIsDrawnAsOften(t *testing.T) {
-	files := map[string]stamp{"log": {dir: true}, "log/LOCK": {}, "log/MANIFEST-000001": {size: 1}, "log.damaged-1/000001.sst": {size: 1}}
+	files := map[string]fileVersion{"log": {dir: true}, "log/LOCK": {}, "log/MANIFEST-000001": {size: 1}, "log.damaged-1/000001.sst": {size: 1}}
 	for _, name := range []string{"000002", "000003", "000004", "000005", "000006"} {
-		files["log/"+name+".sst"] = stamp{size: 1}
+		files["log/"+name+".sst"] = fileVersion{size: 1}
 	}
 	random, drawn := rand.New(rand.NewPCG(1, 1)), map[string]int{}
 	for range 1000 {
@@ -63,8 +63,8 @@ func TestTheAuditFailsAnArchiveThatIsNotWhole(t *testing.T) {
 	b := &chain.Block{Header: chain.Header{Height: 1, Parent: chain.Hash(id)}, Entries: []chain.Entry{{Move: chain.Pay{Amount: 1}}}}
 	b.Outcome.Charges = make([]chain.Charge, 1)
 	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
-	mark := archive.Mark{Height: 1}
-	err = errors.Join(a.Append(b, archive.Marked{Mark: mark, Encoded: b.Encode()}), a.SaveSnapshot(archive.Marked{Mark: mark}), a.Close())
+	mark := archive.LogPosition{Height: 1}
+	err = errors.Join(a.Append(b, archive.Positioned{LogPosition: mark, Encoded: b.Encode()}), a.SaveSnapshot(archive.Positioned{LogPosition: mark}), a.Close())
 	head := &api.StatusResponse{Height: 1, Head: b.Hash().String()}
 	if err := errors.Join(err, auditArchive(whole, id, 1, head)); err != nil {
 		t.Fatal(err)

@@ -23,7 +23,7 @@ type cue struct {
 // director follows the blocks and fires the scenario's triggers. It leaves what
 // a trigger starts to its parts. The run's lock guards its fields.
 type director struct {
-	*run
+	*runner
 	censorship *censorship
 	injector   *injector
 	flooder    *flooder
@@ -39,10 +39,10 @@ type director struct {
 func newDirector(ctx context.Context, s *stage) *director {
 	rn := newRun(ctx, s)
 	d := &director{
-		run: rn, fired: map[cue]bool{},
-		censorship: &censorship{run: rn, changed: make(chan struct{})},
-		flooder:    &flooder{run: rn, floodEnds: map[uint64][]func(){}},
-		recoveries: &recoveries{run: rn},
+		runner: rn, fired: map[cue]bool{},
+		censorship: &censorship{runner: rn, changed: make(chan struct{})},
+		flooder:    &flooder{runner: rn, floodEnds: map[uint64][]func(){}},
+		recoveries: &recoveries{runner: rn},
 	}
 	d.injector = newInjector(rn, d.restarted, d.censorship.enforce)
 	d.roller = &roller{injector: d.injector}

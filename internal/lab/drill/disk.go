@@ -12,8 +12,8 @@ import (
 
 // diskUsed is the size of the files under dir, which may be changing.
 func diskUsed(dir string) (size uint64) {
-	for _, stamp := range stamps(dir) {
-		size += uint64(stamp.size)
+	for _, fileVersion := range fileVersions(dir) {
+		size += uint64(fileVersion.size)
 	}
 	return size
 }
@@ -30,22 +30,22 @@ func (g growth) ratio() float64 {
 	return float64(slices.Max(g)) / float64(max(slices.Max(g[:len(g)/2]), 1))
 }
 
-// stamp tells one version of a file from another.
-type stamp struct {
+// fileVersion tells one version of a file from another.
+type fileVersion struct {
 	dir      bool
 	size     int64
 	modified time.Time
 }
 
-// stamps lists what is under dir, by relative path.
-func stamps(dir string) map[string]stamp {
-	found := map[string]stamp{}
+// fileVersions lists what is under dir, by relative path.
+func fileVersions(dir string) map[string]fileVersion {
+	found := map[string]fileVersion{}
 	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil {
 			if info, err := entry.Info(); err == nil && info.IsDir() {
-				found[path] = stamp{dir: true}
+				found[path] = fileVersion{dir: true}
 			} else if err == nil {
-				found[path] = stamp{false, info.Size(), info.ModTime()}
+				found[path] = fileVersion{false, info.Size(), info.ModTime()}
 			}
 		}
 		return nil // a file that has just gone is not listed
@@ -56,13 +56,13 @@ func stamps(dir string) map[string]stamp {
 // backup is a copy of a directory that can be brought up to date cheaply.
 type backup struct {
 	from, to string
-	copied   map[string]stamp
+	copied   map[string]fileVersion
 }
 
 // refresh copies what has changed. The copy is exact if the original stood still.
 func (b *backup) refresh() error {
-	const clockGrain = 20 * time.Millisecond // within which a file can change and keep its stamp
-	settled, now := time.Now().Add(-clockGrain), stamps(b.from)
+	const clockGrain = 20 * time.Millisecond // within which a file can change and keep its file version
+	settled, now := time.Now().Add(-clockGrain), fileVersions(b.from)
 	for path := range b.copied {
 		if _, ok := now[path]; !ok {
 			if err := os.RemoveAll(filepath.Join(b.to, path)); err != nil {
@@ -81,7 +81,7 @@ func (b *backup) refresh() error {
 			return err
 		}
 		if err != nil || s.modified.After(settled) {
-			now[path] = stamp{}
+			now[path] = fileVersion{}
 		}
 	}
 	b.copied = now

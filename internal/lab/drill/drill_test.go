@@ -319,8 +319,8 @@ func TestABackupFollowsChangesThatKeepASize(t *testing.T) {
 	step(os.Mkdir(filepath.Join(b.from, "dir"), 0o700),
 		os.WriteFile(filepath.Join(b.from, kept), []byte("old"), 0o600), os.WriteFile(filepath.Join(b.from, gone), nil, 0o600))
 	step(os.WriteFile(filepath.Join(b.from, kept), []byte("new"), 0o600), os.Remove(filepath.Join(b.from, gone)))
-	if text, _ := os.ReadFile(filepath.Join(b.to, kept)); string(text) != "new" || len(stamps(b.to)) != 3 {
-		t.Errorf("the copy has %q, among %v", text, stamps(b.to))
+	if text, _ := os.ReadFile(filepath.Join(b.to, kept)); string(text) != "new" || len(fileVersions(b.to)) != 3 {
+		t.Errorf("the copy has %q, among %v", text, fileVersions(b.to))
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 // injector plays the scenario's faults, each on a goroutine of its own. The run's lock guards its fields.
 type injector struct {
-	*run
+	*runner
 	// These two are called with the lock held: when a fault's end has started a
 	// process again, and when a fault that was to strike at once has done so.
 	onRestart func(v *victim, epochs []uint64)
@@ -79,9 +79,9 @@ func (in *injector) noteHindrance() {
 	in.hindrances.follow(in.outage, in.replicas[in.leader].Name, time.Now())
 }
 
-func newInjector(rn *run, onRestart func(*victim, []uint64), onStrike func()) *injector {
+func newInjector(rn *runner, onRestart func(*victim, []uint64), onStrike func()) *injector {
 	in := &injector{
-		run: rn, onRestart: onRestart, onStrike: onStrike, hindrances: hindrances{blockTime: time.Duration(rn.Chain.BlockTime)},
+		runner: rn, onRestart: onRestart, onStrike: onStrike, hindrances: hindrances{blockTime: time.Duration(rn.Chain.BlockTime)},
 		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{},
 	}
 	for _, f := range rn.Faults {

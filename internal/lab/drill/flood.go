@@ -82,7 +82,7 @@ func (s *stage) lying(from uint64) (most int) {
 
 // flooder plays the scenario's floods. The run's lock guards its fields.
 type flooder struct {
-	*run
+	*runner
 	flooding  int                 // floods that have started and not ended
 	floodEnds map[uint64][]func() // of those that last until an epoch is paid
 	floods    []FloodReport

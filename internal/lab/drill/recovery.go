@@ -78,7 +78,7 @@ func (r *recovery) took(now moment) (blocks uint64, elapsed time.Duration) {
 // recoveries measures how the honest validators come back from their faults.
 // The run's lock guards its fields.
 type recoveries struct {
-	*run
+	*runner
 	all      []*recovery
 	replayed uint32 // epochs, the most in one recovery
 }

@@ -12,12 +12,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/pace"
 )
 
-// run is one playing of a scenario: what all of its parts share.
+// runner is one playing of a scenario: what all of its parts share.
 //
 // The parts have one lock between them, mu. A trigger must start its censors,
 // faults and floods in the same step in which the director takes in the block
 // that fires it, or an honest move could slip in between.
-type run struct {
+type runner struct {
 	*stage
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -37,8 +37,8 @@ type run struct {
 	firstTerm, lastTerm uint64 // in which one was; 0 until then
 }
 
-func newRun(ctx context.Context, s *stage) *run {
-	r := &run{stage: s, paid: make(chan struct{}), longPaid: make(chan struct{})}
+func newRun(ctx context.Context, s *stage) *runner {
+	r := &runner{stage: s, paid: make(chan struct{}), longPaid: make(chan struct{})}
 	s.clock = new(pace.Clock)
 	if s.ByTicks {
 		s.clock = pace.ByTicks(time.Duration(s.Chain.BlockTime))
@@ -51,33 +51,33 @@ func newRun(ctx context.Context, s *stage) *run {
 	return r
 }
 
-func (r *run) height() uint64 {
+func (r *runner) height() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.now.height
 }
 
-func (r *run) leading() int {
+func (r *runner) leading() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.leader
 }
 
 // fail ends the run, unless err is nil or the run has ended already.
-func (r *run) fail(err error) {
+func (r *runner) fail(err error) {
 	if err != nil {
 		r.stop(err)
 	}
 }
 
-func (r *run) present() moment { return moment{r.now.height, time.Now()} }
+func (r *runner) present() moment { return moment{r.now.height, time.Now()} }
 
-func (r *run) note(format string, args ...any) {
+func (r *runner) note(format string, args ...any) {
 	r.notes = append(r.notes, fmt.Sprintf(format, args...))
 }
 
 // lockOut keeps a second drill out of the directory, whose nodes' files it would replace.
-func (r *run) lockOut() error {
+func (r *runner) lockOut() error {
 	dir, err := os.Open(r.out)
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (r *run) lockOut() error {
 }
 
 // isPaid reports whether one of the scenario's epochs has had its last payout. It is called with the lock held.
-func (r *run) isPaid(epoch uint64) bool {
+func (r *runner) isPaid(epoch uint64) bool {
 	if r.flow != nil {
 		return r.flow.loadIsPaid
 	}

@@ -63,7 +63,7 @@ func admit(listener net.Listener, host *seatwire.Host) *seatwire.Conn {
 		if err != nil {
 			return nil
 		}
-		packet, _, _ := readKnock(conn)
+		packet, _, _ := readInitiation(conn)
 		guest, reply, err := host.Admit(packet, time.Now())
 		_, _ = conn.Write(reply)
 		if err == nil {

@@ -29,7 +29,7 @@ type savedMessage struct {
 
 // askWatcher records what a watcher says, for the checker to judge. It asks in turn about
 // the newest message, which is where a stale answer would show, and about one of any age.
-func (r *run) askWatcher(options ...client.Option) error {
+func (r *runner) askWatcher(options ...client.Option) error {
 	watcher := client.DialWatcher(r.cluster.Watchers[0].URL(), options...)
 	defer watcher.Close()
 	var saved wait.Latest[[]savedMessage] // It grows by at most one message for each block.
@@ -67,7 +67,7 @@ func (r *run) askWatcher(options ...client.Option) error {
 	return nil
 }
 
-func (r *run) readWatcher(watcher *client.Watcher, m savedMessage) (record.Read, error) {
+func (r *runner) readWatcher(watcher *client.Watcher, m savedMessage) (record.Read, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, watcherPatience)
 	defer cancel()
 	id := r.genesis.ID()

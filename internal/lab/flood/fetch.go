@@ -106,19 +106,19 @@ func (l *line) shakeHands(ctx context.Context) error {
 	return err
 }
 
-// strangersKnock names a seat, which may be the honest one, and has a ticket and a MAC that are wrong.
-func (l *line) strangersKnock() []byte {
-	packet, _ := seatwire.NewCaller(l.anySeat(), l.id, l.Genesis.Authority).Knock(l.addr(), seatwire.Play)
+// strangersInitiate names a seat, which may be the honest one, and has a ticket and a MAC that are wrong.
+func (l *line) strangersInitiate() []byte {
+	packet, _ := seatwire.NewCaller(l.anySeat(), l.id, l.Genesis.Authority).Initiation(l.addr(), seatwire.Play)
 	if len(l.seated) > 0 {
 		copy(packet[2:], l.seated[l.number%len(l.seated)][:])
 	}
 	return packet
 }
 
-// knock is the quickest way for a stranger to be judged, and to be sent a notice.
-func (l *line) knock(ctx context.Context) error {
+// initiation is the quickest way for a stranger to be judged, and to be sent a notice.
+func (l *line) initiation(ctx context.Context) error {
 	if l.packet == nil || l.earlier%1000 == 0 {
-		l.packet = l.strangersKnock()
+		l.packet = l.strangersInitiate()
 	}
 	conn, err := l.dial(ctx)
 	if err != nil {
@@ -128,18 +128,18 @@ func (l *line) knock(ctx context.Context) error {
 }
 
 // crowdLobby keeps a call in its seat's lobby, which takes turns with the honest seat's. The MAC is
-// wrong, so it spends none of the seat's tickets, and earns a notice with the salt for the next badge.
+// wrong, so it spends none of the seat's tickets, and earns a notice with the salt for the next admission token.
 func (l *line) crowdLobby(ctx context.Context) error {
 	if l.caller == nil {
-		l.caller, l.badged = seatwire.NewCaller(l.seat.secret, l.id, l.Genesis.Authority), true
+		l.caller, l.withToken = seatwire.NewCaller(l.seat.secret, l.id, l.Genesis.Authority), true
 	}
 	conn, err := l.dial(ctx)
 	if err != nil {
 		return err
 	}
-	// A fresh knock costs the flood more than it costs the replica, so most are repeats. Of two fresh ones, the first learns the salt.
+	// A fresh initiation costs the flood more than it costs the replica, so most are repeats. Of two fresh ones, the first learns the salt.
 	if l.packet == nil || l.earlier%20 < 2 {
-		err = l.renewBadge(conn)
+		err = l.renewAdmissionToken(conn)
 	} else {
 		err = l.sendAndAwait(conn, l.packet)
 	}
@@ -149,46 +149,46 @@ func (l *line) crowdLobby(ctx context.Context) error {
 	return err
 }
 
-func (l *line) renewBadge(conn net.Conn) error {
-	packet, finish := l.caller.Knock(l.addr(), seatwire.Play)
+func (l *line) renewAdmissionToken(conn net.Conn) error {
+	packet, finish := l.caller.Initiation(l.addr(), seatwire.Play)
 	packet[len(packet)-1]++
 	l.packet = packet
 	_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
 	_, _ = conn.Write(packet) // The read sees any failure.
-	notice := make([]byte, seatwire.HailSize)
+	notice := make([]byte, seatwire.TokenRequestSize)
 	n, err := conn.Read(notice)
 	_, _ = finish(notice[:n]) // It is always a refusal.
 	return err
 }
 
-// hail sends a hundred hails, and reads no reply. At the tactic's pace those take a fiftieth of a gigabit, since a jam is another attack.
-func (l *line) hail(context.Context) error {
+// tokenRequest sends a hundred token requests, and reads no reply. At the tactic's pace those take a fiftieth of a gigabit, since a jam is another attack.
+func (l *line) tokenRequest(context.Context) error {
 	conn, err := net.Dial("udp", l.addr())
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	hail := make([]byte, seatwire.HailSize)
-	copy(hail, l.strangersKnock())
+	tokenRequest := make([]byte, seatwire.TokenRequestSize)
+	copy(tokenRequest, l.strangersInitiate())
 	for i := 0; i < 100 && err == nil; i++ {
-		_, err = countedConn{conn, l.counts}.Write(hail)
+		_, err = countedConn{conn, l.counts}.Write(tokenRequest)
 	}
 	return err
 }
 
-// stopKnocking holds a connection on which it has said nothing, or half of a knock.
-func (l *line) stopKnocking(ctx context.Context) error {
+// stopInitiating holds a connection on which it has said nothing, or half of an initiation.
+func (l *line) stopInitiating(ctx context.Context) error {
 	conn, err := l.dial(ctx)
 	if err != nil {
 		return err
 	}
-	return sendAndHold(conn, noise()[:l.number%2*seatwire.KnockSize/2])
+	return sendAndHold(conn, noise()[:l.number%2*seatwire.InitiationSize/2])
 }
 
-func (l *line) dribbleKnock(ctx context.Context) error {
+func (l *line) dribbleInitiation(ctx context.Context) error {
 	conn, err := l.dial(ctx)
 	if err != nil {
 		return err
 	}
-	return dribble(ctx, conn, l.strangersKnock())
+	return dribble(ctx, conn, l.strangersInitiate())
 }

@@ -249,13 +249,13 @@ func (l line) multiply(count int, seats []*seat) (lines []line) {
 // line is one connection to one port after another, each made when the last has ended.
 type line struct {
 	*flood
-	port    Port
-	replica int
-	seat    *seat // nil for a stranger
-	counts  *counts
-	caller  *seatwire.Caller // It is made at the seat's first call, and keeps the tickets.
-	packet  []byte           // A stranger sends this again and again.
-	badged  bool             // Its first packets travel in the SYN.
+	port      Port
+	replica   int
+	seat      *seat // nil for a stranger
+	counts    *counts
+	caller    *seatwire.Caller // It is made at the seat's first call, and keeps the tickets.
+	packet    []byte           // A stranger sends this again and again.
+	withToken bool             // Its first packets travel in the SYN.
 
 	hosts []netip.Addr
 	// number picks the host of the next connection, and varies the tactic. It
@@ -297,7 +297,7 @@ func (l *line) addr() string {
 // dial opens a socket from the line's host, which is reset when ctx ends.
 func (l *line) dial(ctx context.Context) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: 5 * time.Second, Control: pickPortLate}
-	if l.badged {
+	if l.withToken {
 		dialer.Control = sendInSYN
 	}
 	host, _, _ := net.SplitHostPort(l.addr())

@@ -17,7 +17,7 @@ import (
 
 // What seats do on their playing connections.
 
-// call connects with the line's seat. Whatever comes of it, the replica has had to judge a knock.
+// call connects with the line's seat. Whatever comes of it, the replica has had to judge an initiation.
 func (l *line) call(ctx context.Context, purpose seatwire.Purpose) (*seatwire.Conn, error) {
 	if l.caller == nil {
 		l.caller = seatwire.NewCaller(l.seat.secret, l.id, l.Genesis.Authority)

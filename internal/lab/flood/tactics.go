@@ -41,14 +41,14 @@ var tactics = map[Kind][]tactic{
 	Slow: {
 		{Seats, eachSeat, soon, (*line).dribbleAnswers},
 		{Seats, eachSeatTwice, later, (*line).sipParts},
-		{Seats, 200, later, (*line).dribbleKnock},
+		{Seats, 200, later, (*line).dribbleInitiation},
 	},
 	Handshakes: {
 		{Seats, eachSeat, soon, (*line).shakeHands},
 		{Seats, eachSeat, atOnce, (*line).crowdLobby},
-		{Seats, 1, soon, (*line).hail},
-		{Seats, 80, atOnce, (*line).knock},
-		{Seats, 600, later, (*line).stopKnocking},
+		{Seats, 1, soon, (*line).tokenRequest},
+		{Seats, 80, atOnce, (*line).initiation},
+		{Seats, 600, later, (*line).stopInitiating},
 	},
 	Downloads: {{Seats, eachSeatTwice, soon, (*line).downloadParts}},
 	Uploads:   {{Seats, eachSeat, soon, (*line).supplyFalseParts}},

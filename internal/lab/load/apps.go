@@ -96,7 +96,7 @@ type deployment struct {
 }
 
 // planDeployment shares the script's calls among the plan's applications. A plan that has calls and names no application gets the loop.
-func (r *run) planDeployment() {
+func (r *loader) planDeployment() {
 	a := r.director.author
 	var calls []*request
 	for _, s := range r.director.script {
@@ -122,7 +122,7 @@ func (r *run) planDeployment() {
 }
 
 // deploy returns once the applications are deployed, unless the kernel is yet to come. The other requests then go on meanwhile.
-func (r *run) deploy(ctx context.Context) error {
+func (r *loader) deploy(ctx context.Context) error {
 	switch r.planDeployment(); {
 	case r.apps == nil:
 		return nil
@@ -140,7 +140,7 @@ func (r *run) deploy(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) deployAll(ctx context.Context) error {
+func (r *loader) deployAll(ctx context.Context) error {
 	defer close(r.apps.done)
 	errs := make([]error, len(r.apps.ids))
 	var deploying sync.WaitGroup
@@ -152,7 +152,7 @@ func (r *run) deployAll(ctx context.Context) error {
 }
 
 // moveOf is a request's move. Under the kernel a call waits to be told its application's id.
-func (r *run) moveOf(q *request) chain.Move {
+func (r *loader) moveOf(q *request) chain.Move {
 	m, isCall := q.move.(chain.Call)
 	if !isCall || r.apps == nil {
 		return q.move
@@ -162,7 +162,7 @@ func (r *run) moveOf(q *request) chain.Move {
 	return m
 }
 
-func (r *run) deployOne(ctx context.Context, q *request) (chain.AppID, error) {
+func (r *loader) deployOne(ctx context.Context, q *request) (chain.AppID, error) {
 	for c := r.clients[0]; ; {
 		status, err := c.Status(ctx)
 		if err != nil {

@@ -27,12 +27,12 @@ type sending struct {
 	envelope chain.Envelope
 }
 
-func (r *run) signed(s *sending) chain.Envelope {
+func (r *loader) signed(s *sending) chain.Envelope {
 	s.signing.Do(func() { s.envelope = r.sign(s.dispatch) })
 	return s.envelope
 }
 
-func (r *run) send(ctx context.Context, s *sending, due time.Time) {
+func (r *loader) send(ctx context.Context, s *sending, due time.Time) {
 	defer close(s.answered)
 	defer await(s.earlier)
 	a := reply{dispatch: s.dispatch, due: due, late: time.Since(due)}
@@ -58,7 +58,7 @@ func (r *run) send(ctx context.Context, s *sending, due time.Time) {
 	}
 }
 
-func (r *run) sign(d dispatch) chain.Envelope {
+func (r *loader) sign(d dispatch) chain.Envelope {
 	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Reference: d.reference(), Moves: []chain.Move{r.moveOf(d.request)}}
 	if !d.move.Kind().Game() {
 		e.Tip = r.tip * chain.Units(e.Moves[0])
@@ -72,7 +72,7 @@ func (r *run) sign(d dispatch) chain.Envelope {
 }
 
 // deliver sends one envelope until it is saved, or refused for good. With OwnConnections it is sent only once.
-func (r *run) deliver(ctx context.Context, d dispatch, e chain.Envelope) chain.Receipt {
+func (r *loader) deliver(ctx context.Context, d dispatch, e chain.Envelope) chain.Receipt {
 	via := int(d.salt)
 	if d.original != nil {
 		via = int(d.original.salt) + 1 // another replica than the first time
@@ -109,7 +109,7 @@ func among(number int, share float64) bool {
 }
 
 // alone takes how a request on its own connection ended.
-func (r *run) alone(receipt chain.Receipt, err error) chain.Receipt {
+func (r *loader) alone(receipt chain.Receipt, err error) chain.Receipt {
 	if r.connected.Add(1); err != nil {
 		r.fail(err)
 	}
@@ -118,7 +118,7 @@ func (r *run) alone(receipt chain.Receipt, err error) chain.Receipt {
 }
 
 // submit sends an envelope again for as long as it has no answer, or the ledger is busy.
-func (r *run) submit(ctx context.Context, c *client.Client, d dispatch, e chain.Envelope) chain.Receipt {
+func (r *loader) submit(ctx context.Context, c *client.Client, d dispatch, e chain.Envelope) chain.Receipt {
 	for encoded := e.Encode(); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		receipts, err := r.writer.Submit(ctx, c, encoded)
 		var receipt chain.Receipt

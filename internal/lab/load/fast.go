@@ -93,7 +93,7 @@ func (l *Load) SellTo(m Market) { l.market = m }
 
 // sell tries to sell a withdrawal as a wallet does, and returns a receipt that is Saved if it
 // did. The users are each a wallet with no memory, so none learns from another whom to distrust.
-func (r *run) sell(ctx context.Context, c *client.Client, d dispatch, e chain.Envelope) chain.Receipt {
+func (r *loader) sell(ctx context.Context, c *client.Client, d dispatch, e chain.Envelope) chain.Receipt {
 	w := d.move.(chain.Withdraw)
 	exit := client.FastExit{
 		Chain: r.chain, Constants: r.director.author.limits.Constants, Seller: chain.Account(d.from), Amount: w.Amount,

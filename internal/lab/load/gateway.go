@@ -33,7 +33,7 @@ type queued struct {
 }
 
 // throughGateway sends an envelope again for as long as the ledger is busy.
-func (r *run) throughGateway(ctx context.Context, via int, e chain.Envelope, due time.Time) chain.Receipt {
+func (r *loader) throughGateway(ctx context.Context, via int, e chain.Envelope, due time.Time) chain.Receipt {
 	for answer := make(chan chain.Receipt, 1); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		select {
 		case r.gateways[via%len(r.gateways)].queue <- queued{&e, due, answer}:
@@ -52,7 +52,7 @@ func (r *run) throughGateway(ctx context.Context, via int, e chain.Envelope, due
 }
 
 // gather makes batches until ctx ends. None waits for the answer to another.
-func (r *run) gather(ctx context.Context, g gateway) {
+func (r *loader) gather(ctx context.Context, g gateway) {
 	var batch []queued
 	var late <-chan time.Time
 	for {
@@ -74,7 +74,7 @@ func (r *run) gather(ctx context.Context, g gateway) {
 	}
 }
 
-func (r *run) sendBatch(ctx context.Context, c *client.Client, batch []queued) {
+func (r *loader) sendBatch(ctx context.Context, c *client.Client, batch []queued) {
 	envelopes, due := make([]chain.Envelope, len(batch)), make([]time.Time, len(batch))
 	for i, q := range batch {
 		envelopes[i], due[i] = *q.envelope, q.due

@@ -36,7 +36,7 @@ func (r *request) reference() (hash chain.ReferenceHash) {
 
 // payFromThreeMachines sends a withdrawal while a twin sends the same through another replica. One that is for sale has
 // its twin afterwards, since that would otherwise win. Once it is saved, a third machine asks for a cent more, and must be refused.
-func (r *run) payFromThreeMachines(ctx context.Context, d dispatch, e chain.Envelope) chain.Receipt {
+func (r *loader) payFromThreeMachines(ctx context.Context, d dispatch, e chain.Envelope) chain.Receipt {
 	from := func(salt uint64, via int, move chain.Move) chain.Receipt {
 		other := dispatch{request: &request{role: withdrawal, from: d.from, move: move, salt: d.salt | salt, named: true}, expiry: d.expiry}
 		return r.submit(ctx, r.clients[(int(d.salt)+via)%len(r.clients)], other, r.sign(other))

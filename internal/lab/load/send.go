@@ -116,8 +116,8 @@ func (l *Load) Task() (label string, share float64) {
 	return "waiting out the window", p.window
 }
 
-// run is the shell around the director.
-type run struct {
+// loader is the shell around the director.
+type loader struct {
 	*Load
 	writer   *record.Writer
 	clients  []*client.Client // each starts at another replica
@@ -146,7 +146,7 @@ type reply struct {
 // epoch that is open, and adds them to the record in dir. It waits out any
 // fault, and returns once its withdrawals are settled or ctx ends.
 func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...client.Option) (err error) {
-	r := &run{Load: l, answers: make(chan reply, maxInFlight), inFlight: map[int]chan struct{}{}, counts: l.Progress()}
+	r := &loader{Load: l, answers: make(chan reply, maxInFlight), inFlight: map[int]chan struct{}{}, counts: l.Progress()}
 	plan, replicas, gateways := l.director.author.Plan, max(len(addrs), 1), 0
 	if plan.Batched() {
 		gateways = cmp.Or(plan.Gateways, defaultGateways)
@@ -207,7 +207,7 @@ type followed struct {
 
 // follow starts at the last close, which is never pruned. Every epoch before that one is paid.
 // It closes unbegun if there is no block yet, so that requests which are due need not wait for the first.
-func (r *run) follow(ctx context.Context, unbegun chan<- struct{}, blocks chan<- followed) error {
+func (r *loader) follow(ctx context.Context, unbegun chan<- struct{}, blocks chan<- followed) error {
 	c := r.clients[0]
 	status, err := c.Status(ctx)
 	if err != nil {
@@ -236,7 +236,7 @@ func (r *run) follow(ctx context.Context, unbegun chan<- struct{}, blocks chan<-
 	return ctx.Err()
 }
 
-func (r *run) direct(ctx context.Context, unbegun <-chan struct{}, blocks <-chan followed) error {
+func (r *loader) direct(ctx context.Context, unbegun <-chan struct{}, blocks <-chan followed) error {
 	fast := r.director.author.fast()
 	if !fast {
 		r.clock.Elapsed() // which starts it
@@ -281,7 +281,7 @@ func (r *run) direct(ctx context.Context, unbegun <-chan struct{}, blocks <-chan
 	return nil
 }
 
-func (r *run) publish() {
+func (r *loader) publish() {
 	r.counts.Halves, r.counts.Answered = max(r.counts.Halves, r.director.halves), r.director.answered
 	r.counts.Connected, r.counts.Diverted = int(r.connected.Load()), int(r.diverted.Load())
 	r.progress.Store(new(r.counts))
@@ -289,7 +289,7 @@ func (r *run) publish() {
 
 // finish waits for every call to return, since a late answer may name a block
 // that the director never saw.
-func (r *run) finish() {
+func (r *loader) finish() {
 	r.senders.Wait()
 	for _, c := range r.clients {
 		r.counts.Height = r.reader.saw(c.Height())
@@ -297,7 +297,7 @@ func (r *run) finish() {
 	r.publish()
 }
 
-func (r *run) count(a reply) {
+func (r *loader) count(a reply) {
 	r.director.answer(a.request, a.receipt)
 	if a.epoch > 0 {
 		t := &r.epochs[a.epoch-1]
@@ -321,7 +321,7 @@ func (r *run) count(a reply) {
 }
 
 // keepSchedule follows an epoch whose requests were all released at once.
-func (r *run) keepSchedule(epoch int, t *tally) {
+func (r *loader) keepSchedule(epoch int, t *tally) {
 	if err := t.behind(); err != nil {
 		r.fail(err)
 	}
@@ -334,7 +334,7 @@ func (r *run) keepSchedule(epoch int, t *tally) {
 // its sender's earlier requests, or it might be covered in their place. So does the
 // replay of a fast exit, since it carries no quotes and might be saved in its place. Nothing
 // waits for an overdraft, or a busy user could send only one a block.
-func (r *run) launch(ctx context.Context, batch []dispatch) {
+func (r *loader) launch(ctx context.Context, batch []dispatch) {
 	began, sends := time.Now(), make([]sending, len(batch))
 	for i, d := range batch {
 		sends[i] = sending{dispatch: d, earlier: r.inFlight[d.from], answered: make(chan struct{})}

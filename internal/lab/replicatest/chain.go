@@ -38,7 +38,7 @@ func SaveSnapshot(t testing.TB, to, of *applied.Chain) {
 
 // PeerOf is a state as its peers see it, without the network.
 func PeerOf(s *applied.Chain) archive.Peer {
-	return func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
+	return func(ctx context.Context, want archive.Range, take func(archive.Positioned) error) error {
 		var stream bytes.Buffer
 		return errors.Join(s.Archive.Send(ctx, &stream, want), archive.Receive(&stream, want, take))
 	}
@@ -70,7 +70,7 @@ func Extend(t testing.TB, s *applied.Chain, blocks, moves int) {
 // ExpectSame fails unless one chain has saved all that another has applied.
 func ExpectSame(t *testing.T, got, want *applied.Chain) {
 	t.Helper()
-	is, should := got.Snapshot().Mark, want.Snapshot().Mark
+	is, should := got.Snapshot().LogPosition, want.Snapshot().LogPosition
 	if is != should || got.Saved() != should.Position || !bytes.Equal(got.Ledger.Snapshot(), want.Ledger.Snapshot()) {
 		t.Fatalf("the state is at %v and saved at %v, and should equal the one at %v", is, got.Saved(), should)
 	}

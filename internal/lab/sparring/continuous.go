@@ -23,35 +23,35 @@ func (l *Ledger) closedEpoch(number uint64) seatwire.Epoch {
 	return seatwire.Epoch{Inputs: inputs, Terms: l.rules.EnactmentOf(number), End: e.End, Withdrawals: e.Withdrawals}
 }
 
-// extendAnnals is called after each block.
-func (l *Ledger) extendAnnals() {
-	for n := len(l.annals); uint64(n) < l.rules.ConfirmedEpoch(); n++ {
+// extendEpochHeaders is called after each block.
+func (l *Ledger) extendEpochHeaders() {
+	for n := len(l.epochHeaders); uint64(n) < l.rules.ConfirmedEpoch(); n++ {
 		e := l.closedEpoch(uint64(n) + 1)
-		annal := parts.Annal{Start: e.Start, Inbox: e.Inbox}
+		epochHeader := parts.EpochHeader{Start: e.Start, Inbox: e.Inbox}
 		if n > 0 {
-			annal.Before = l.annals[n-1].ID().Hash
+			epochHeader.Before = l.epochHeaders[n-1].ID().Hash
 		}
-		l.annals = append(l.annals, annal)
+		l.epochHeaders = append(l.epochHeaders, epochHeader)
 	}
 }
 
-// annalsAtOnce is few, so that a short chain needs several parts.
-const annalsAtOnce = 4
+// epochHeadersAtOnce is few, so that a short chain needs several parts.
+const epochHeadersAtOnce = 4
 
-func (l *Ledger) readAnnals(id parts.ID) []byte {
-	if id.Epoch > uint64(len(l.annals)) || l.annals[id.Epoch-1].ID() != id {
+func (l *Ledger) readEpochHeaders(id parts.ID) []byte {
+	if id.Epoch > uint64(len(l.epochHeaders)) || l.epochHeaders[id.Epoch-1].ID() != id {
 		return nil
 	}
-	run := slices.Clone(l.annals[id.Epoch-min(id.Epoch, annalsAtOnce) : id.Epoch])
+	run := slices.Clone(l.epochHeaders[id.Epoch-min(id.Epoch, epochHeadersAtOnce) : id.Epoch])
 	slices.Reverse(run)
-	return parts.EncodeAnnals(run)
+	return parts.EncodeEpochHeaders(run)
 }
 
 func (l *Ledger) settlement() seatwire.Settlement {
 	r := l.rules
 	s := seatwire.Settlement{Confirmed: r.ConfirmedEpoch(), Paid: r.PaidEpoch(), Target: r.TargetEpoch(), Escrow: r.Totals().Escrow}
 	if s.TargetEnd, s.Latest = l.closedEpoch(s.Target).End, l.closedEpoch(s.Confirmed); s.Confirmed > 0 {
-		s.Before = l.annals[s.Confirmed-1].Before
+		s.Before = l.epochHeaders[s.Confirmed-1].Before
 	}
 	for number := s.Confirmed + 1; number < r.OpenEpoch(); number++ {
 		s.Pending = append(s.Pending, l.closedEpoch(number))

@@ -47,12 +47,12 @@ type Ledger struct {
 	// parts holds what has been supplied of the recorded state and the confirmed one, and of no others.
 	parts map[parts.ID][]byte
 	// past holds what a replica would read from its disk: each epoch's messages, and the parts of the first state.
-	past   map[uint64]*partstore.Inboxes
-	first  map[parts.ID][]byte
-	annals []parts.Annal // That of epoch 1 comes first.
-	echoes map[chain.Key]ed25519.PrivateKey
-	lines  []*line         // These are the playing connections.
-	signed place.Statement // This is the last head.
+	past         map[uint64]*partstore.Inboxes
+	first        map[parts.ID][]byte
+	epochHeaders []parts.EpochHeader // That of epoch 1 comes first.
+	echoes       map[chain.Key]ed25519.PrivateKey
+	lines        []*line         // These are the playing connections.
+	signed       place.Statement // This is the last head.
 }
 
 // New returns a ledger before its first block.
@@ -133,7 +133,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err
 	}
-	l.extendAnnals()
+	l.extendEpochHeaders()
 	l.reseat()
 	if l.past[b.Outcome.Epoch] == nil {
 		l.past[b.Outcome.Epoch] = new(partstore.Inboxes)
@@ -184,10 +184,10 @@ func (l *Ledger) lacking(ids []parts.ID) []parts.ID {
 
 // readPart returns a part, packed, or nothing.
 func (l *Ledger) readPart(id parts.ID) []byte {
-	if id.Kind == parts.OfAnnal {
+	if id.Kind == parts.OfEpochHeader {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return l.readAnnals(id)
+		return l.readEpochHeaders(id)
 	}
 	l.mu.Lock()
 	data, inbox := l.parts[id], l.past[id.Epoch]

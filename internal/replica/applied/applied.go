@@ -57,15 +57,15 @@ type Chain struct {
 	Era     uint64 // that of the ledger's newest block
 	Outages uint64 // likewise; see consensus.Position
 	// advancing is held from a change to the ledger until the archive has it.
-	advancing wait.Lock
-	mark      archive.Mark
+	advancing   wait.Lock
+	logPosition archive.LogPosition
 
 	// filling is held while the inboxes are filled from the archive, and guards unread.
 	filling sync.Mutex
 	unread  map[uint64]uint64 // Each inbox that is still to be filled has all the messages before this block.
 
 	// Committed is the block that is being applied, or else the last that came by the log.
-	Committed wait.Latest[archive.Mark]
+	Committed wait.Latest[archive.LogPosition]
 
 	// HoldBack, if it is set, is given the first block of the retention, and may name an earlier one to keep from.
 	HoldBack func(first uint64) uint64
@@ -109,34 +109,34 @@ func (a *Chain) BlockAge() time.Duration {
 func Open(ctx context.Context, l *ledger.Ledger, onDisk *archive.Archive, keep Retention, log *slog.Logger) (*Chain, error) {
 	a := &Chain{Archive: onDisk, Blocks: newBlockCache(onDisk), log: log, Retention: keep, Ledger: l, OpenedAt: time.Now()}
 	var err error
-	a.mark, err = onDisk.Restore(a.restore)
+	a.logPosition, err = onDisk.Restore(a.restore)
 	if err != nil {
 		return nil, err
 	}
 	from := l.Height()
-	onDisk.Expect(l.Head(), a.mark)
-	err = onDisk.Replay(func(b *chain.Block, r archive.Marked) error {
+	onDisk.Expect(l.Head(), a.logPosition)
+	err = onDisk.Replay(func(b *chain.Block, r archive.Positioned) error {
 		if l.Height() > 0 && b.Parent != l.Head().Hash() {
 			return archive.ErrOffChain
 		}
-		a.mark = r.Mark
+		a.logPosition = r.LogPosition
 		a.replayCost.Add(int64(blockCost + len(r.Encoded)))
 		return cmp.Or(ctx.Err(), l.Apply(b))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
-	a.Era, a.Outages = a.mark.Era(), a.mark.Outages()
+	a.Era, a.Outages = a.logPosition.Era(), a.logPosition.Outages()
 	a.AllowPruningBefore(onDisk.PrunedBefore())
 	a.Prune()
 	log.Info("read the disk", "floor", onDisk.Floor(), "height", l.Height(), "replayed", l.Height()-from)
-	a.saved.Store(new(a.mark.Position))
-	a.Head.Set(LastBlock{Height: a.mark.Height, AppliedAt: time.Now(), restarted: true})
+	a.saved.Store(new(a.logPosition.Position))
+	a.Head.Set(LastBlock{Height: a.logPosition.Height, AppliedAt: time.Now(), restarted: true})
 	return a, nil
 }
 
 // restore moves the ledger to a snapshot, unless the archive has another block at its height.
-func (a *Chain) restore(snapshot archive.Marked) error {
+func (a *Chain) restore(snapshot archive.Positioned) error {
 	if err := ledger.CheckSnapshotVersion(snapshot.Encoded); err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (a *Chain) Apply(at consensus.Position, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
 	}
-	a.Committed.Set(archive.Mark{Height: proposed.Height, Position: at})
+	a.Committed.Set(archive.LogPosition{Height: proposed.Height, Position: at})
 	b, err := a.execute(at, proposed)
 	if err != nil {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
@@ -195,13 +195,13 @@ func (a *Chain) execute(at consensus.Position, proposed *chain.Block) (*chain.Bl
 	if err != nil {
 		return nil, err
 	}
-	encoded, mark := b.Encode(), archive.Mark{Height: b.Height, Position: at}
-	if err := a.Archive.Append(b, archive.Marked{Mark: mark, Encoded: encoded}); err != nil {
+	encoded, logPosition := b.Encode(), archive.LogPosition{Height: b.Height, Position: at}
+	if err := a.Archive.Append(b, archive.Positioned{LogPosition: logPosition, Encoded: encoded}); err != nil {
 		return nil, err
 	}
 	a.Blocks.applied.add(b.Height, encoded)
 	a.replayCost.Add(int64(blockCost + len(encoded)))
-	a.mark = mark
+	a.logPosition = logPosition
 	return b, nil
 }
 
@@ -228,7 +228,7 @@ func (a *Chain) KeepSynced(ctx context.Context) error {
 
 func (a *Chain) Sync() error {
 	a.advancing.Lock()
-	at := a.mark.Position
+	at := a.logPosition.Position
 	a.advancing.Unlock()
 	if at == a.Saved() {
 		return nil
@@ -270,17 +270,17 @@ func (a *Chain) AfterEachBlock(ctx context.Context, do func()) {
 func (a *Chain) SnapshotSoon() { a.replayCost.Store(alwaysWorthwhile) }
 
 // Snapshot is the ledger as it stands.
-func (a *Chain) Snapshot() archive.Marked {
-	mark, frozen := a.freeze()
-	return archive.Marked{Mark: mark, Encoded: frozen.Snapshot()}
+func (a *Chain) Snapshot() archive.Positioned {
+	logPosition, frozen := a.freeze()
+	return archive.Positioned{LogPosition: logPosition, Encoded: frozen.Snapshot()}
 }
 
-func (a *Chain) freeze() (archive.Mark, ledger.Frozen) {
+func (a *Chain) freeze() (archive.LogPosition, ledger.Frozen) {
 	a.advancing.Lock()
 	defer a.advancing.Unlock()
 	a.Lock()
 	defer a.Unlock()
-	return a.mark, a.Ledger.Freeze()
+	return a.logPosition, a.Ledger.Freeze()
 }
 
 // Height is the last block applied.

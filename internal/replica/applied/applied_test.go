@@ -78,7 +78,7 @@ func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
 	must(t, target.Sync())
 
 	whole := source.Export()
-	replicatest.FetchFrom(t, target, func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
+	replicatest.FetchFrom(t, target, func(ctx context.Context, want archive.Range, take func(archive.Positioned) error) error {
 		return replicatest.PeerOf(source)(ctx, archive.Range{First: 6, Last: want.Last}, take)
 	})
 	for name, stream := range map[string][]byte{"half a stream": whole[:len(whole)/2], "half the blocks": whole} {
@@ -108,7 +108,7 @@ func TestAReplicaThatStopsDoesNotSeemToLackItsBlocks(t *testing.T) {
 	response, err := http.Get(server.URL + "?first=1&last=2")
 	if err == nil {
 		defer response.Body.Close()
-		err = archive.Receive(response.Body, archive.Range{First: 1, Last: 2}, func(archive.Marked) error { return nil })
+		err = archive.Receive(response.Body, archive.Range{First: 1, Last: 2}, func(archive.Positioned) error { return nil })
 	}
 	if err == nil {
 		t.Error("its answer ended cleanly, without the blocks")
@@ -216,7 +216,7 @@ func FuzzBlocks(f *testing.F) {
 		s := replicatest.FetchFrom(t, replicatest.Open(t, vfs.NewMem(), g), replicatest.PeerOf(source))
 		must(t, s.Fetch(archive.Range{First: 2, Last: 2}))
 		err := s.Archive.Mend(t.Context(), archive.Range{First: 1, Last: 1}, []archive.Peer{
-			func(_ context.Context, want archive.Range, take func(archive.Marked) error) error {
+			func(_ context.Context, want archive.Range, take func(archive.Positioned) error) error {
 				return archive.Receive(bytes.NewReader(stream), want, take)
 			},
 		})

@@ -18,7 +18,7 @@ func (a *Chain) Epoch(number uint64) (e ledger.Epoch, _ error) {
 	return ledger.Epoch{
 		Number: number, OpenedAt: old.OpenedAt, ClosedAt: old.ClosedAt, ConfirmedAt: old.ConfirmedAt, PaidAt: old.PaidAt, RecordedAt: old.RecordedAt,
 		Messages: old.Inbox.Messages, Withdrawals: old.Withdrawals, Start: old.Start, Inbox: old.Inbox.Root,
-		Span: old.Span, End: old.End, Claimant: old.Claimant, Claims: old.Claims, Annal: old.Hash(), Before: old.Before,
+		Span: old.Span, End: old.End, Claimant: old.Claimant, Claims: old.Claims, EpochHeader: old.Hash(), Before: old.Before,
 	}, err
 }
 

@@ -121,7 +121,7 @@ func TestTheArchiveAnswersForEpochsAsTheLedgerDid(t *testing.T) {
 	loaded, err := l.Load(s.Snapshot().Encoded)
 	must(t, err)
 	if want, got := seatport.SettlementOf(l), seatport.SettlementOf(loaded); got.Before != want.Before || got.Before == (chain.Hash{}) {
-		t.Errorf("a replica that starts from a snapshot names the annal %s, and not %s", got.Before, want.Before)
+		t.Errorf("a replica that starts from a snapshot names the epoch header %s, and not %s", got.Before, want.Before)
 	}
 	s.Inboxes.Clear()
 	s.FillInboxes(t.Context())

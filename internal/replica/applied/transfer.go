@@ -29,13 +29,13 @@ const (
 
 // Export implements consensus.StateMachine.
 func (a *Chain) Export() []byte {
-	mark, frozen := a.freeze()
-	return archive.Marked{Mark: mark, Encoded: frozen.Snapshot()}.Encode()
+	logPosition, frozen := a.freeze()
+	return archive.Positioned{LogPosition: logPosition, Encoded: frozen.Snapshot()}.Encode()
 }
 
 // Import implements consensus.StateMachine.
 func (a *Chain) Import(exported []byte) error {
-	snapshot, err := archive.DecodeMarked(exported)
+	snapshot, err := archive.DecodePositioned(exported)
 	var next *ledger.Ledger
 	if err == nil {
 		next, err = a.Ledger.Load(snapshot.Encoded)
@@ -53,7 +53,7 @@ func (a *Chain) Import(exported []byte) error {
 			return fmt.Errorf("setting aside what this replica held before an accepted loss: %w", err)
 		}
 	}
-	a.Archive.Expect(next.Head(), snapshot.Mark)
+	a.Archive.Expect(next.Head(), snapshot.LogPosition)
 	needed := NeededBlocks(next)
 	a.log.Info("fetching blocks from the peers", "from", needed.First, "to", snapshot.Height)
 	if err := a.Fetch(needed); err != nil {
@@ -67,7 +67,7 @@ func (a *Chain) Import(exported []byte) error {
 		defer a.filling.Unlock()
 		a.forgetBlocks()
 	}
-	a.adopt(next, snapshot.Mark)
+	a.adopt(next, snapshot.LogPosition)
 	return nil
 }
 
@@ -86,17 +86,17 @@ func (a *Chain) forgetBlocks() {
 }
 
 // adopt replaces the ledger with one whose snapshot is durable.
-func (a *Chain) adopt(next *ledger.Ledger, mark archive.Mark) {
+func (a *Chain) adopt(next *ledger.Ledger, logPosition archive.LogPosition) {
 	a.advancing.Lock()
 	defer a.advancing.Unlock()
 	a.Lock()
-	*a.Ledger, a.Era, a.Outages = *next, mark.Era(), mark.Outages()
+	*a.Ledger, a.Era, a.Outages = *next, logPosition.Era(), logPosition.Outages()
 	a.Unlock()
-	a.mark = mark
-	a.Archive.Reach(mark.Height)
-	a.markSaved(mark.Position)
+	a.logPosition = logPosition
+	a.Archive.Reach(logPosition.Height)
+	a.markSaved(logPosition.Position)
 	a.SnapshotSoon() // The other snapshot is old, or missing.
-	a.Head.Set(LastBlock{Height: mark.Height, AppliedAt: time.Now()})
+	a.Head.Set(LastBlock{Height: logPosition.Height, AppliedAt: time.Now()})
 }
 
 // ServeBlocks answers a peer at [BlocksPath].
@@ -116,7 +116,7 @@ func (a *Chain) ServeBlocks(w http.ResponseWriter, request *http.Request) {
 // ArchivePeers reaches the [Chain.ServeBlocks] of each peer.
 func ArchivePeers(peers peerport.Peers) (all []archive.Peer) {
 	for _, id := range peers.IDs {
-		all = append(all, func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
+		all = append(all, func(ctx context.Context, want archive.Range, take func(archive.Positioned) error) error {
 			path := fmt.Sprintf("%s?first=%d&last=%d", BlocksPath, want.First, want.Last)
 			return peers.Get(ctx, id, path, blocksPatience, func(from io.Reader) error { return archive.Receive(from, want, take) })
 		})

@@ -58,13 +58,13 @@ func newHistory() (h history) {
 	return h
 }
 
-func (h history) record(height uint64) Marked {
-	return Marked{Mark{height, consensus.Position{Term: 1, Index: 2 * height}}, h[height-1].Encode()}
+func (h history) record(height uint64) Positioned {
+	return Positioned{LogPosition{height, consensus.Position{Term: 1, Index: 2 * height}}, h[height-1].Encode()}
 }
 
 // peer has every block that is not left out.
 func (h history) peer(leftOut Range) Peer {
-	return func(_ context.Context, want Range, take func(Marked) error) (err error) {
+	return func(_ context.Context, want Range, take func(Positioned) error) (err error) {
 		for height := want.Last; height >= want.First && err == nil; height-- {
 			if !(heights{leftOut}).covers(only(height)) {
 				err = take(h.record(height))
@@ -78,8 +78,8 @@ func open(t testing.TB, disk vfs.FS) *Archive {
 	t.Helper()
 	a, err := Open(disk, "/archive", testChain, slog.New(slog.DiscardHandler))
 	must(t, err)
-	_, _ = a.Restore(func(Marked) error { return nil }) // it takes any
-	must(t, a.Replay(func(*chain.Block, Marked) error { return nil }))
+	_, _ = a.Restore(func(Positioned) error { return nil }) // it takes any
+	must(t, a.Replay(func(*chain.Block, Positioned) error { return nil }))
 	return a
 }
 
@@ -90,7 +90,7 @@ func (h history) stored(t testing.TB, every uint64) *vfs.MemFS {
 	for _, b := range h {
 		r := h.record(b.Height)
 		if must(t, a.Append(b, r)); b.Height%every == 0 {
-			must(t, a.SaveSnapshot(Marked{r.Mark, []byte("a ledger")}))
+			must(t, a.SaveSnapshot(Positioned{r.LogPosition, []byte("a ledger")}))
 			a.flushIndex()(t.Context())
 		}
 	}
@@ -115,7 +115,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 	top := a.Height()
 	for _, b := range h[:top] {
 		r, err := a.Read(b.Height)
-		judge(r.Mark == h.record(b.Height).Mark && bytes.Equal(r.Encoded, b.Encode()), err, "the bytes", b.Height)
+		judge(r.LogPosition == h.record(b.Height).LogPosition && bytes.Equal(r.Encoded, b.Encode()), err, "the bytes", b.Height)
 		if len(b.Entries) == 0 {
 			continue
 		}
@@ -166,7 +166,7 @@ func (h history) mend(t *testing.T, a *Archive, disk *vfs.MemFS) {
 	stop := keep(t, a, h.peer(Range{1, 600}), h.peer(Range{601, historyBlocks}))
 	for range 3 {
 		if a.Scrub(t.Context()) {
-			must(t, a.SaveSnapshot(Marked{h.record(1100).Mark, []byte("a ledger")}))
+			must(t, a.SaveSnapshot(Positioned{h.record(1100).LogPosition, []byte("a ledger")}))
 		}
 		awaitLacking(t, a, 0)
 	}
@@ -265,7 +265,7 @@ func TestWhatWasReplayedOrPassedByASnapshotSurvivesAPowerCut(t *testing.T) {
 	for name, settle := range map[string]func(*Archive, vfs.FS) *Archive{
 		"replayed": func(a *Archive, disk vfs.FS) *Archive { must(t, a.Close()); return open(t, disk) },
 		"snapshot": func(a *Archive, _ vfs.FS) *Archive {
-			must(t, a.SaveSnapshot(Marked{Mark: h.record(3).Mark}))
+			must(t, a.SaveSnapshot(Positioned{LogPosition: h.record(3).LogPosition}))
 			return a
 		},
 	} {

@@ -32,7 +32,7 @@ func TestABlockThatArrivesWhileItIsReadIsNoDamage(t *testing.T) { // bug 2346
 	defer a.Close()
 	b := new(chain.Block)
 	b.Header = chain.Header{Height: 1, Parent: chain.Hash(testChain), Body: chain.BodyDigest(nil), Results: b.Outcome.Digest()}
-	must(t, a.Append(b, Marked{Mark: Mark{Height: 1}, Encoded: b.Encode()}))
+	must(t, a.Append(b, Positioned{LogPosition: LogPosition{Height: 1}, Encoded: b.Encode()}))
 	disk.late.Store(true)
 	if _, err := a.Read(1); err != nil || a.Health().Damage > 0 {
 		t.Errorf("it gave %v, and counts %d pieces of damage", err, a.Health().Damage)

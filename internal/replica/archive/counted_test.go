@@ -30,7 +30,7 @@ func TestADamagedSnapshotIsCountedThoughItIsReplacedBeforeTheNextScrub(t *testin
 	a := open(t, disk)
 	defer a.Close()
 	must(t, storagetest.Flip.Do(disk, "/archive/snapshot-a"))
-	must(t, a.SaveSnapshot(Marked{h.record(historyBlocks).Mark, []byte("a ledger")}))
+	must(t, a.SaveSnapshot(Positioned{h.record(historyBlocks).LogPosition, []byte("a ledger")}))
 	if wantsSnapshot := a.Scrub(t.Context()); wantsSnapshot || a.Health().Damage != 1 {
 		t.Errorf("it says %+v, and wants a snapshot: %v", a.Health(), wantsSnapshot)
 	}

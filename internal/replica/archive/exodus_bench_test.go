@@ -112,7 +112,7 @@ func BenchmarkExodus(b *testing.B) {
 		var waited time.Duration
 		for range exodusEpochBlocks {
 			block := x.next()
-			stored := Marked{Mark{Height: block.Height}, block.Encode()}
+			stored := Positioned{LogPosition{Height: block.Height}, block.Encode()}
 			start := time.Now()
 			must(b, a.Append(block, stored))
 			waited += time.Since(start)
@@ -120,7 +120,7 @@ func BenchmarkExodus(b *testing.B) {
 			samples = append(samples, sample{block.Entries[i], block.Outcome.Messages[i].From, block.Height})
 			<-tick
 		}
-		must(b, a.SaveSnapshot(Marked{Mark: Mark{Height: a.Height()}}))
+		must(b, a.SaveSnapshot(Positioned{LogPosition: LogPosition{Height: a.Height()}}))
 		a.Prune(a.Height() - min(a.Height(), *exodusKept))
 		sweepAll(b, a)
 		nowWritten, nowSeconds := spent(b)

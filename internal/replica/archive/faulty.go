@@ -26,7 +26,7 @@ type unreadableFile struct {
 
 // rewrite stores a peer's block and reads it back, or a disk that takes every write and fails every read would count as a copy.
 // The caller holds tying.
-func (a *Archive) rewrite(r Marked) error {
+func (a *Archive) rewrite(r Positioned) error {
 	path, _ := a.blocks.locate(r.Height)
 	last := a.unreadable[path]
 	if time.Now().Before(last.until) {

@@ -43,7 +43,7 @@ func TestEventsOfEveryKindComeInOrderFromAnyPlaceInEitherDirection(t *testing.T)
 	a := open(t, vfs.NewMem())
 	defer a.Close()
 	for _, b := range []*chain.Block{first, second} {
-		must(t, a.Append(b, Marked{Mark{Height: b.Height}, b.Encode()}))
+		must(t, a.Append(b, Positioned{LogPosition{Height: b.Height}, b.Encode()}))
 	}
 
 	type seen struct {

@@ -67,17 +67,17 @@ func (f Files) PutFloorOf(source Files, oldest uint64) error {
 }
 
 // Block reads a block, and checks it against its digest and its own header.
-func (f Files) Block(height uint64) (*chain.Block, Marked, error) {
+func (f Files) Block(height uint64) (*chain.Block, Positioned, error) {
 	r, err := f.blocks.read(height)
 	if err != nil {
-		return nil, Marked{}, fmt.Errorf("reading block %d: %w", height, err)
+		return nil, Positioned{}, fmt.Errorf("reading block %d: %w", height, err)
 	}
 	b, err := chain.DecodeBlock(r.Encoded)
 	if errors.Is(err, wire.ErrVersion) {
-		return nil, Marked{}, fmt.Errorf("reading block %d: %w", height, err)
+		return nil, Positioned{}, fmt.Errorf("reading block %d: %w", height, err)
 	}
 	if err != nil || b.Height != height || b.Verify() != nil {
-		return nil, Marked{}, fmt.Errorf("block %d in %s: %w", height, f.dir, storage.ErrDigest)
+		return nil, Positioned{}, fmt.Errorf("block %d in %s: %w", height, f.dir, storage.ErrDigest)
 	}
 	return b, r, nil
 }
@@ -116,7 +116,7 @@ func (f Files) Span() (span Range, listed bool, err error) {
 }
 
 // Put adds a block, and reads it back.
-func (f Files) Put(r Marked) error {
+func (f Files) Put(r Positioned) error {
 	err := f.blocks.write(r)
 	if err == nil {
 		_, err = f.blocks.read(r.Height)
@@ -161,12 +161,12 @@ func Place(disk vfs.FS, from, to string) error {
 func (f Files) Sync() error { return f.blocks.sync() }
 
 // Snapshots returns those that match their digests, the newer first.
-func (f Files) Snapshots() (good []Marked, err error) {
+func (f Files) Snapshots() (good []Positioned, err error) {
 	for _, name := range snapshotFiles {
-		var snapshot Marked
+		var snapshot Positioned
 		data, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, name))
 		if err == nil {
-			snapshot, err = DecodeMarked(data)
+			snapshot, err = DecodePositioned(data)
 		}
 		if err == nil {
 			good = append(good, snapshot)
@@ -181,12 +181,12 @@ func (f Files) Snapshots() (good []Marked, err error) {
 }
 
 // PutSnapshot writes one snapshot to both files, durably, so that either can stand in for the other.
-func (f Files) PutSnapshot(snapshot Marked) error {
-	var mark wire.Writer
-	snapshot.write(&mark)
+func (f Files) PutSnapshot(snapshot Positioned) error {
+	var logPosition wire.Writer
+	snapshot.write(&logPosition)
 	for _, name := range snapshotFiles {
 		path := f.fs.PathJoin(f.dir, name)
-		err := storage.Write(f.fs, path, mark, snapshot.Encoded)
+		err := storage.Write(f.fs, path, logPosition, snapshot.Encoded)
 		if err == nil {
 			err = storage.Check(f.fs, path)
 		}

@@ -13,12 +13,12 @@ import (
 
 var wholeHistory = Range{1, historyBlocks}
 
-func deadPeer(context.Context, Range, func(Marked) error) error { return errors.New("it is down") }
+func deadPeer(context.Context, Range, func(Positioned) error) error { return errors.New("it is down") }
 
 // loseAndAskInVain damages a block that the peers have pruned, and fails if the archive then takes it for pruned (bug 400).
 func (h history) loseAndAskInVain(t *testing.T, a *Archive, lost uint64) {
 	t.Helper()
-	must(t, a.blocks.write(Marked{Mark: Mark{Height: lost}}))
+	must(t, a.blocks.write(Positioned{LogPosition: LogPosition{Height: lost}}))
 	if _, err := a.Read(lost); !errors.Is(err, ErrIncomplete) {
 		t.Fatal(err)
 	}
@@ -78,7 +78,7 @@ func TestDamageBelowAGapThatNoPeerFillsIsForgoneWithIt(t *testing.T) {
 	h := newHistory()
 	a := open(t, h[:500].stored(t, 100))
 	defer a.Close()
-	must(t, a.blocks.write(Marked{Mark: Mark{Height: 500}}))
+	must(t, a.blocks.write(Positioned{LogPosition: LogPosition{Height: 500}}))
 	if _, err := a.Read(500); !errors.Is(err, ErrIncomplete) {
 		t.Fatal(err)
 	}
@@ -290,7 +290,7 @@ func TestARefillThatIsCutShortIsNotTakenForPruning(t *testing.T) {
 	a.Reach(historyBlocks)
 	must(t, a.Mend(t.Context(), Range{segmentBlocks, historyBlocks}, peers))
 	for _, height := range []uint64{1100, historyBlocks} {
-		must(t, a.SaveSnapshot(Marked{h.record(height).Mark, []byte("a ledger")}))
+		must(t, a.SaveSnapshot(Positioned{h.record(height).LogPosition, []byte("a ledger")}))
 	}
 	b := open(t, clone(disk))
 	defer b.Close()

@@ -61,11 +61,11 @@ func readNumber(r *wire.Reader) (n uint64) {
 // keys must follow from the block alone. put must copy what it keeps.
 // Queries read them with the functions of search.go, which refuse to guess.
 func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
-	var stamp wire.Writer
-	stamp.U64(uint64(b.Time))
-	stamp.B32(b.Hash())
-	stamp.B32(b.Parent)
-	put(key(keyTime, b.Height), stamp)
+	var entry wire.Writer
+	entry.U64(uint64(b.Time))
+	entry.B32(b.Hash())
+	entry.B32(b.Parent)
+	put(key(keyTime, b.Height), entry)
 	indexMoves(chainID, b, indexEvents(b, put), put)
 	indexRefunds(b, put)
 	indexDebts(b, put)

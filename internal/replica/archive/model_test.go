@@ -87,7 +87,7 @@ func TestTheIndexAgreesWithTheBlocksThroughPowerCutsPruningAndRefills(t *testing
 			if random.IntN(4) == 0 {
 				a.Reach(a.Height() + random.Uint64N(200))
 			}
-			must(t, a.SaveSnapshot(Marked{h.record(a.Height()).Mark, []byte("a ledger")}))
+			must(t, a.SaveSnapshot(Positioned{h.record(a.Height()).LogPosition, []byte("a ledger")}))
 			if random.IntN(2) == 0 {
 				a.Prune(random.Uint64N(a.Height()))
 				sweepAll(t, a)

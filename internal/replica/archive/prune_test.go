@@ -28,7 +28,7 @@ func isPruned(err error) bool {
 
 // prunedPeer keeps the blocks from a floor on.
 func (h history) prunedPeer(floor uint64) Peer {
-	return func(ctx context.Context, want Range, take func(Marked) error) error {
+	return func(ctx context.Context, want Range, take func(Positioned) error) error {
 		if err := h.peer(Range{1, floor - 1})(ctx, want, take); err != nil || want.First >= floor {
 			return err
 		}
@@ -174,7 +174,7 @@ func TestAPowerCutAnywhereInPruningLeavesNoDamageAndNoKeys(t *testing.T) {
 
 func TestAnEmptyArchiveTakesWhatItsPeersKeep(t *testing.T) {
 	h := newHistory()
-	down := func(context.Context, Range, func(Marked) error) error { return errors.New("it is down") }
+	down := func(context.Context, Range, func(Positioned) error) error { return errors.New("it is down") }
 	for name, c := range map[string]struct {
 		peers          []Peer
 		floor, lacking uint64

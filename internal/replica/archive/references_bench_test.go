@@ -41,7 +41,7 @@ func BenchmarkReferences(b *testing.B) {
 					block.Entries, block.Outcome.Messages = append(block.Entries, e), append(block.Outcome.Messages, chain.Message{Kind: abi.Withdraw, From: from, To: from})
 				}
 				start := time.Now()
-				must(b, a.Append(block, Marked{Mark{Height: height}, block.Encode()}))
+				must(b, a.Append(block, Positioned{LogPosition{Height: height}, block.Encode()}))
 				storing, parent = storing+time.Since(start), block.Hash()
 			}
 			a.flushIndex()(b.Context())

@@ -29,7 +29,7 @@ func TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem(t *testing.T) {
 			out.Payouts[i].Epoch, out.Payouts[i].Payee = height, someone()
 		}
 		b.Header = chain.Header{Height: height, Parent: parent, Body: chain.BodyDigest(b.Entries), Results: out.Digest()}
-		must(t, a.Append(b, Marked{Mark: Mark{Height: height}, Encoded: b.Encode()}))
+		must(t, a.Append(b, Positioned{LogPosition: LogPosition{Height: height}, Encoded: b.Encode()}))
 		parent, allowed = b.Hash(), allowed+storedBytes(b)
 	}
 	// One wait is as short as a replica needs it to be. This test is of room, and a busy machine may take longer.

@@ -24,7 +24,7 @@ type snapshots struct {
 
 // SaveSnapshot replaces the older snapshot, or a damaged one. It first syncs
 // the blocks, since the log need not keep those that a snapshot has passed.
-func (a *Archive) SaveSnapshot(s Marked) error {
+func (a *Archive) SaveSnapshot(s Positioned) error {
 	if err := a.Sync(); err != nil {
 		return fmt.Errorf("syncing the blocks before a snapshot: %w", err)
 	}
@@ -34,9 +34,9 @@ func (a *Archive) SaveSnapshot(s Marked) error {
 	heights := a.snapshots.heights[:]
 	older := slices.Index(heights, slices.Min(heights))
 	a.checkSnapshot(older) // Damage that is written over unseen would hide a failing disk.
-	var mark wire.Writer
-	s.write(&mark)
-	if err := storage.WritePaced(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Encoded); err != nil {
+	var logPosition wire.Writer
+	s.write(&logPosition)
+	if err := storage.WritePaced(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), logPosition, s.Encoded); err != nil {
 		return fmt.Errorf("writing %s: %w", snapshotFiles[older], err)
 	}
 	heights[older] = s.Height
@@ -44,16 +44,16 @@ func (a *Archive) SaveSnapshot(s Marked) error {
 }
 
 // Restore offers the snapshots to load, the newer first, until it takes one. The
-// archive then stands at that snapshot's mark, which is zero if it took none.
+// archive then stands at that snapshot's log position, which is zero if it took none.
 // A snapshot that load refuses counts as damaged, unless the error is wire.ErrVersion.
-func (a *Archive) Restore(load func(Marked) error) (Mark, error) {
+func (a *Archive) Restore(load func(Positioned) error) (LogPosition, error) {
 	a.snapshots.mu.Lock()
 	defer a.snapshots.mu.Unlock()
-	var found [2]Marked
+	var found [2]Positioned
 	for i, name := range snapshotFiles {
 		data, err := storage.Read(a.fs, a.fs.PathJoin(a.dir, name))
 		if err == nil {
-			found[i], err = DecodeMarked(data)
+			found[i], err = DecodePositioned(data)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.Found(name, err)
@@ -69,15 +69,15 @@ func (a *Archive) Restore(load func(Marked) error) (Mark, error) {
 		err := load(found[i])
 		if err == nil {
 			a.Reach(found[i].Height)
-			return found[i].Mark, nil
+			return found[i].LogPosition, nil
 		}
 		if errors.Is(err, wire.ErrVersion) {
-			return Mark{}, fmt.Errorf("reading %s: %w", a.fs.PathJoin(a.dir, snapshotFiles[i]), err)
+			return LogPosition{}, fmt.Errorf("reading %s: %w", a.fs.PathJoin(a.dir, snapshotFiles[i]), err)
 		}
 		a.Found(snapshotFiles[i], err)
 		a.snapshots.heights[i] = 0
 	}
-	return Mark{}, nil
+	return LogPosition{}, nil
 }
 
 // oldestSnapshot is the height of the oldest good snapshot, or 0 if there is none.

@@ -42,7 +42,7 @@ type chainHead struct {
 }
 
 // Expect names the ledger's head, or the snapshot to which it is about to move, so that the blocks below can be tied to that.
-func (a *Archive) Expect(head chain.Header, at Mark) {
+func (a *Archive) Expect(head chain.Header, at LogPosition) {
 	a.head.Store(&chainHead{anchor{head.Height, head.Hash()}, at.Era() > 0})
 }
 

@@ -30,7 +30,7 @@ func givenUp(from uint64) history {
 
 // prunedBelow is a peer that has pruned the blocks below a floor.
 func (h history) prunedBelow(floor uint64) Peer {
-	return func(ctx context.Context, want Range, take func(Marked) error) error {
+	return func(ctx context.Context, want Range, take func(Positioned) error) error {
 		err := h.peer(Range{1, floor - 1})(ctx, want, take)
 		if err == nil && want.First < floor {
 			err = Pruned{Floor: floor}
@@ -57,7 +57,7 @@ func untied(t *testing.T, old, h history) (*Archive, *vfs.MemFS) {
 	a := open(t, disk)
 	must(t, a.Untie(h[historyBlocks-1].Header))
 	must(t, a.Mend(t.Context(), Range{1100, historyBlocks}, []Peer{old.peer(Range{}), h.peer(Range{})}))
-	must(t, a.SaveSnapshot(Marked{h.record(historyBlocks).Mark, []byte("a ledger")}))
+	must(t, a.SaveSnapshot(Positioned{h.record(historyBlocks).LogPosition, []byte("a ledger")}))
 	a.Reach(historyBlocks)
 	return a, disk
 }
@@ -99,7 +99,7 @@ func TestAnEmptyArchiveTakesNoBlockThatWasGivenUpFromAPeer(t *testing.T) {
 	h, old := newHistory(), givenUp(300)
 	for _, lacks := range []Range{{}, {historyBlocks - 50, historyBlocks}} {
 		a := open(t, vfs.NewCrashableMem())
-		head := h.record(historyBlocks).Mark
+		head := h.record(historyBlocks).LogPosition
 		head.Term = 1 << 40 // A term of a later era.
 		a.Expect(h[historyBlocks-1].Header, head)
 		if a.Mend(t.Context(), Range{1000, historyBlocks}, []Peer{old.peer(lacks)}) == nil {

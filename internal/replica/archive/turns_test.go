@@ -11,8 +11,8 @@ import (
 
 // trickling is a peer that is never silent for long enough to be given up.
 func trickling(peer Peer) Peer {
-	return func(ctx context.Context, want Range, take func(Marked) error) error {
-		return peer(ctx, want, func(r Marked) error {
+	return func(ctx context.Context, want Range, take func(Positioned) error) error {
+		return peer(ctx, want, func(r Positioned) error {
 			time.Sleep(time.Second)
 			return take(r)
 		})
@@ -44,7 +44,7 @@ func TestAPeerThatTricklesHoldsUpTheOthersForOnlyOneTurn(t *testing.T) {
 // Here the link is slow, and a turn's worth of blocks is still on it whenever a peer is left.
 func TestTurnsWasteLittleOfASlowLink(t *testing.T) {
 	whole := trickling(newHistory().peer(Range{}))
-	slow := func(ctx context.Context, want Range, take func(Marked) error) error {
+	slow := func(ctx context.Context, want Range, take func(Positioned) error) error {
 		err := whole(ctx, want, take)
 		if err != nil {
 			time.Sleep(turnTime)

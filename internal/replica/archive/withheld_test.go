@@ -15,7 +15,7 @@ import (
 )
 
 // asPeer is an archive as its peers see it, without the network.
-func (a *Archive) asPeer(ctx context.Context, want Range, take func(Marked) error) error {
+func (a *Archive) asPeer(ctx context.Context, want Range, take func(Positioned) error) error {
 	var stream bytes.Buffer
 	return errors.Join(a.Send(ctx, &stream, want), Receive(&stream, want, take))
 }
@@ -55,9 +55,9 @@ func TestAPeerThatHasLostABlockStillSuppliesTheOlderOnes(t *testing.T) {
 	h := newHistory()
 	keeper := open(t, h.stored(t, 300))
 	defer keeper.Close()
-	must(t, keeper.blocks.write(Marked{Mark: Mark{Height: 900}}))
+	must(t, keeper.blocks.write(Positioned{LogPosition: LogPosition{Height: 900}}))
 	a := emptied(t)
-	_ = a.Mend(t.Context(), wholeHistory, []Peer{func(ctx context.Context, want Range, take func(Marked) error) error {
+	_ = a.Mend(t.Context(), wholeHistory, []Peer{func(ctx context.Context, want Range, take func(Positioned) error) error {
 		return h.peer(only(900))(ctx, Range{500, want.Last}, take)
 	}})
 	if err := a.Mend(t.Context(), wholeHistory, []Peer{keeper.asPeer}); err == nil || a.Health().Lacking != 1 {

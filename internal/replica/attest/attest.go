@@ -83,11 +83,11 @@ func (a *Service) attest(ctx context.Context, request *api.AttestRequest) (_ *ap
 	if err != nil || signed.Statement == nil {
 		return answer, 0, err
 	}
-	stamp, history, err := a.Queries.NameBlock(block)
+	blockTag, history, err := a.Queries.NameBlock(block)
 	if err != nil {
 		return nil, 0, err
 	}
-	receipt.StateHistory(signed.Statement, block, stamp.Time, history)
+	receipt.StateHistory(signed.Statement, block, blockTag.Time, history)
 	if a.Applied.Look(func(*ledger.Ledger) { eraAfter = a.Applied.Era }); eraAfter != era {
 		return nil, 0, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has just been restored; ask again"))
 	}

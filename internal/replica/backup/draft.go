@@ -47,10 +47,10 @@ type backupDraft struct {
 	everFirst uint64
 }
 
-// replayed is a ledger, with the mark of its last block.
+// replayed is a ledger, with the log position of its last block.
 type replayed struct {
 	*ledger.Ledger
-	mark archive.Mark
+	logPosition archive.LogPosition
 }
 
 func (d *backupDraft) write(ctx context.Context) error {
@@ -82,14 +82,14 @@ func (d *backupDraft) write(ctx context.Context) error {
 	if err := d.checkEnds(ctx); err != nil {
 		return err
 	}
-	snapshot := archive.Marked{Mark: tip.mark, Encoded: tip.Snapshot()}
+	snapshot := archive.Positioned{LogPosition: tip.logPosition, Encoded: tip.Snapshot()}
 	d.everFirst = min(d.report.First, cmp.Or(d.held.First(), d.report.First))
 	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutFirst(d.everFirst),
 		d.draft.PutFloorOf(d.source, d.everFirst), d.draft.PutSnapshot(snapshot))
 }
 
 // survey finds what each side holds. It returns the snapshots to replay from, the backup's first.
-func (d *backupDraft) survey() ([]archive.Marked, error) {
+func (d *backupDraft) survey() ([]archive.Positioned, error) {
 	own, err1 := d.held.Snapshots()
 	theirs, err2 := d.source.Snapshots()
 	kept, _, err3 := d.held.Span()
@@ -111,7 +111,7 @@ func (d *backupDraft) survey() ([]archive.Marked, error) {
 // foundBlock is a block that one of the two sides holds. Its Block is nil if neither has a good copy.
 type foundBlock struct {
 	*chain.Block
-	marked archive.Marked
+	marked archive.Positioned
 	held   bool // by the backup
 }
 
@@ -132,31 +132,31 @@ func (d *backupDraft) find(height uint64) (foundBlock, error) {
 
 // replayFurthest tries each snapshot, and then the genesis, until one leads to the last block that either side has.
 // If none does, it settles for the furthest, but never for less than the backup had.
-func (d *backupDraft) replayFurthest(ctx context.Context, snapshots []archive.Marked) (best replayed, err error) {
-	for _, snapshot := range append(snapshots, archive.Marked{}) {
+func (d *backupDraft) replayFurthest(ctx context.Context, snapshots []archive.Positioned) (best replayed, err error) {
+	for _, snapshot := range append(snapshots, archive.Positioned{}) {
 		l, err := d.replay(ctx, snapshot)
 		if err != nil {
 			return replayed{}, err
 		}
-		if l.mark.Height > best.mark.Height {
+		if l.logPosition.Height > best.logPosition.Height {
 			best = l
 		}
-		if best.mark.Height >= max(d.offered.Last, d.kept.Last) {
+		if best.logPosition.Height >= max(d.offered.Last, d.kept.Last) {
 			break
 		}
 	}
-	if best.mark.Height < max(d.kept.Last, 1) {
+	if best.logPosition.Height < max(d.kept.Last, 1) {
 		return replayed{}, fmt.Errorf("%w: no good snapshot is followed by every block up to %d", errSourceLacks, max(d.kept.Last, d.offered.Last))
 	}
-	if best.mark.Height < d.offered.Last {
-		d.leftOut = best.mark.Height + 1
+	if best.logPosition.Height < d.offered.Last {
+		d.leftOut = best.logPosition.Height + 1
 	}
 	return best, nil
 }
 
-// replay executes the blocks after a snapshot, or after the genesis if that is zero. The mark
+// replay executes the blocks after a snapshot, or after the genesis if that is zero. The log position
 // that it returns is zero if the snapshot is of no use.
-func (d *backupDraft) replay(ctx context.Context, snapshot archive.Marked) (replayed, error) {
+func (d *backupDraft) replay(ctx context.Context, snapshot archive.Positioned) (replayed, error) {
 	fresh, err := ledger.New(d.genesis, judge.Check)
 	if err != nil {
 		return replayed{}, fmt.Errorf("making the first ledger: %w", err)
@@ -167,7 +167,7 @@ func (d *backupDraft) replay(ctx context.Context, snapshot archive.Marked) (repl
 		if err != nil || b.Block == nil || l.Restore(snapshot.Encoded) != nil || l.Head() != b.Header {
 			return replayed{}, err
 		}
-		l.mark = b.marked.Mark
+		l.logPosition = b.marked.LogPosition
 	}
 	if err := d.advance(ctx, &l, max(d.offered.Last, d.kept.Last)); err != nil {
 		return replayed{}, err
@@ -196,7 +196,7 @@ func (d *backupDraft) advance(ctx context.Context, l *replayed, until uint64) er
 		if err := l.Apply(b.Block); err != nil {
 			return fmt.Errorf("executing the blocks: %w", err)
 		}
-		l.mark = b.marked.Mark
+		l.logPosition = b.marked.LogPosition
 	}
 	return ctx.Err()
 }

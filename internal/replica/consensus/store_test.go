@@ -62,7 +62,7 @@ func FuzzParseMessage(f *testing.F) {
 	entries := []*pb.Entry{{Term: new(uint64(1)), Data: []byte("data")}}
 	for _, m := range []message{
 		probe{1, 2}, report{Term: 3}, fetch{After: Position{4, 5}}, fetched{entries: entries}, &pb.Message{Entries: entries},
-		keep{After: 6, Copied: 7}, handover.TrialAnswer{Stamp: 8, Storing: 9}, handover.NewTrial(10, []byte("padding")), handover.Account{Term: 1, CannotForward: true},
+		keep{After: 6, Copied: 7}, handover.TrialAnswer{SentAt: 8, Storing: 9}, handover.NewTrial(10, []byte("padding")), handover.Account{Term: 1, CannotForward: true},
 		rejoinRequest{2, probe{12, 13}}, rejoinReply{Request: rejoinRequest{2, probe{12, 13}}, Rejoin: Position{Index: 14, Term: 15}, Leader: certificateOf(5, 1, 2)},
 	} {
 		encoded, err := appendMessage(nil, m)

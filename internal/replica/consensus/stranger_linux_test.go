@@ -53,7 +53,7 @@ func TestReplicasComeBackWhileStrangersCall(t *testing.T) {
 	}
 }
 
-// badPreauth names a place, and has zeros for its badge, salt, number and MAC.
+// badPreauth names a place, and has zeros for its admission token, salt, number and MAC.
 func badPreauth(place uint8) []byte { return append([]byte{'K', place}, make([]byte, 8+8+8+16)...) }
 
 func callAndLinger(address string, first []byte) {

@@ -97,8 +97,8 @@ func waitedSince(note []byte, now time.Time) time.Duration {
 	if len(note) < unix.CmsgLen(16) {
 		return 0
 	}
-	stamp := note[unix.CmsgLen(0):]
-	return max(now.Sub(time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))), 0)
+	timestamp := note[unix.CmsgLen(0):]
+	return max(now.Sub(time.Unix(int64(binary.NativeEndian.Uint64(timestamp)), int64(binary.NativeEndian.Uint64(timestamp[8:])))), 0)
 }
 
 // cameBy is the index of the interface by which a datagram came in, or 0 if the kernel did not note it.

@@ -146,16 +146,16 @@ func (l *Leader) admit(p *Pending) {
 
 // commitBlock returns once the block is applied. Its answers leave meanwhile, as soon as a majority has it on disk.
 func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) error {
-	stamp := start
+	blockTime := start
 	if l.Applied.HasKernel() {
-		stamp = l.Now(ctx)
+		blockTime = l.Now(ctx)
 	}
 	l.Applied.Lock()
 	l.pool.Record(l.HeldByMajority())
 	rules := l.Applied.Ledger
 	ration := l.Room.Ration(rules.Height()+1, rules.Period(), rules.Constants().EpochBlocks)
 	l.pool.SetRation(ration)
-	b, answers := l.pool.Build(rules, stamp.UnixMilli(), placeLane)
+	b, answers := l.pool.Build(rules, blockTime.UnixMilli(), placeLane)
 	l.Room.Spend(b.Height, ration, l.pool.RationLeft())
 	l.Applied.Unlock()
 	data := l.pool.Rates().Prefix(applied.Proposal(b))
@@ -183,7 +183,7 @@ func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 // deliver gives out a block's answers, if the block is committed by the time that ctx ends.
 func (l *Leader) deliver(ctx context.Context, height uint64, answers []pool.Answer[ticket]) {
 	committed := &l.Applied.Committed
-	ours := func(m archive.Mark) bool { return m.Height == height && m.Term == l.term }
+	ours := func(m archive.LogPosition) bool { return m.Height == height && m.Term == l.term }
 	if committed.Await(ctx, ours) != nil {
 		if last, _ := committed.Get(); !ours(last) {
 			return

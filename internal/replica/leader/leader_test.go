@@ -178,7 +178,7 @@ func TestAnswersLeaveOnceTheirOwnBlockIsCommittedAndNeverOtherwise(t *testing.T)
 	}{{7, 2, true}, {6, 2, false}, {7, 3, false}} {
 		r, answered := unplugged(t, replicatest.Constants()), false
 		p := NewPending(Submission{Entries: make([]chain.Entry, 1)}, func(Decision) { answered = true })
-		r.Applied.Committed.Set(archive.Mark{Height: c.height, Position: consensus.Position{Term: c.term}})
+		r.Applied.Committed.Set(archive.LogPosition{Height: c.height, Position: consensus.Position{Term: c.term}})
 		deposed, depose := context.WithCancel(t.Context())
 		depose()
 		New(r, 2).deliver(deposed, 7, []pool.Answer[ticket]{{Ticket: ticket{Pending: p}}})

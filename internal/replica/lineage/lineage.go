@@ -55,7 +55,7 @@ func (b blocks) confirmed(l api.Lineage) (_ api.Lineage, failure error) {
 		at, err := b.timeOf(height)
 		failure = cmp.Or(failure, err)
 		r := l.RunAt(height)
-		return l.Has(api.BlockName{Height: height, Stamp: api.Stamp{Time: at, Era: r.Era}}) != api.Stands || height == r.Last && at != r.Ended
+		return l.Has(api.BlockName{Height: height, BlockTag: api.BlockTag{Time: at, Era: r.Era}}) != api.Stands || height == r.Last && at != r.Ended
 	}
 	if parted(high) {
 		if high = low + uint64(sort.Search(int(high-low), func(i int) bool { return parted(low + uint64(i)) })) - 1; high < low {
@@ -117,7 +117,7 @@ func joined(older, newer api.Lineage) api.Lineage {
 	}
 	start := newer[0]
 	if len(older) == 0 || older[0].First >= start.First ||
-		older.Has(api.BlockName{Height: start.First, Stamp: api.Stamp{Time: start.Began, Era: start.Era}}) != api.Stands {
+		older.Has(api.BlockName{Height: start.First, BlockTag: api.BlockTag{Time: start.Began, Era: start.Era}}) != api.Stands {
 		return newer
 	}
 	return append(cut(cut(older, start.First, start.Began), start.Last, start.Ended), newer[1:]...)

@@ -28,7 +28,7 @@ func (h history) from(floor uint64) blocks {
 }
 
 func (h history) name(height uint64) api.BlockName {
-	return api.BlockName{Height: height, Stamp: api.Stamp{Time: h[height].time, Era: consensus.Position{Term: h[height].term}.Era()}}
+	return api.BlockName{Height: height, BlockTag: api.BlockTag{Time: h[height].time, Era: consensus.Position{Term: h[height].term}.Era()}}
 }
 
 func (h history) has(other history, height uint64) bool {

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/pacing"
 )
 
-var errTurnedAway = errors.New("it did not know this replica's knock, and strangers keep it too busy for a handshake without one")
+var errTurnedAway = errors.New("it did not know this replica's initiation, and strangers keep it too busy for a handshake without one")
 
 // call opens a connection, and preauths. While calls fail, it takes turns with three ways. The first has the peer's own lobby.
 // The second still has a lobby if the peer has restarted. The third has none, but it passes a path that drops SYNs with data,
@@ -56,7 +56,7 @@ func (t *Transport) readReply(from ID, conn io.Reader) error {
 	encoded := make([]byte, replySize)
 	_, err := io.ReadFull(conn, encoded)
 	if err != nil {
-		return fmt.Errorf("waiting for the answer to a knock, which an older release does not give: %w", err)
+		return fmt.Errorf("waiting for the answer to an initiation, which an older release does not give: %w", err)
 	}
 	n := decodeFixed[preauthReply](encoded)
 	t.preauth.Lock()

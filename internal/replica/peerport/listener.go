@@ -90,7 +90,7 @@ func (t *Transport) listen(ctx context.Context, common net.Listener, protocols [
 	return l
 }
 
-// steer gives the kernel the peers' badges. The first lobby is for those with no salt. The caller holds t.preauths.
+// steer gives the kernel the peers' admission tokens. The first lobby is for those with no salt. The caller holds t.preauths.
 func (t *Transport) steer() {
 	if t.preauth.port == nil {
 		return
@@ -99,7 +99,7 @@ func (t *Transport) steer() {
 	for i, id := range slices.Sorted(maps.Keys(t.addresses)) {
 		routes = append(routes, t.preauth.with[id].routes(uint8(id), i+2, 1)...)
 	}
-	t.exposed(lobby.Steer(t.preauth.port, badgeOffset, routes, 0))
+	t.exposed(lobby.Steer(t.preauth.port, admissionTokenOffset, routes, 0))
 }
 
 // exposed says once that the lobbies do not work. The caller holds t.preauths.

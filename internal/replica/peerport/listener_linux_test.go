@@ -109,7 +109,7 @@ func TestAPeerGetsInThoughTheCommonQueueNeverMoves(t *testing.T) {
 	_ = first.Close()
 }
 
-func TestAKnockIsGoodOnceAndInOneDirection(t *testing.T) {
+func TestAnInitiationIsGoodOnceAndInOneDirection(t *testing.T) {
 	_, all, err := place.Found(3)
 	must(t, err)
 	now := time.Now()
@@ -120,7 +120,7 @@ func TestAKnockIsGoodOnceAndInOneDirection(t *testing.T) {
 	overheard, reflected := caller.next(2, true), caller.next(1, true)
 	reflected.Place = 2
 	if !callee.judge(overheard, now) {
-		t.Fatal("a good knock was refused")
+		t.Fatal("a good initiation was refused")
 	}
 	for name, k := range map[string]preauth{"a repeat": overheard, "the callee's own": reflected, "a third's": third.next(2, true), "one with no key": keyless.next(2, true)} {
 		if callee.judge(k, now) {
@@ -129,7 +129,7 @@ func TestAKnockIsGoodOnceAndInOneDirection(t *testing.T) {
 	}
 	for range 3 * maxPerSalt {
 		if !callee.judge(caller.next(2, true), now) || callee.judge(overheard, now) || len(callee.current.spent) > maxPerSalt {
-			t.Fatal("the change of a salt lost a good knock, or let in an old one, or did not come")
+			t.Fatal("the change of a salt lost a good initiation, or let in an old one, or did not come")
 		}
 		caller.theirs = callee.current.value
 	}

@@ -31,12 +31,12 @@ import (
 
 // preauth is the start of a call to the peers' port.
 type preauth struct {
-	Mark   byte        // It is preauthMark.
-	Place  uint8       // This is the caller's.
-	Badge  lobby.Badge // Only the kernel reads it.
-	Salt   uint64
-	Number uint64
-	MAC    [16]byte
+	Mark           byte                 // It is preauthMark.
+	Place          uint8                // This is the caller's.
+	AdmissionToken lobby.AdmissionToken // Only the kernel reads it.
+	Salt           uint64
+	Number         uint64
+	MAC            [16]byte
 }
 
 // preauthReply answers a preauth.
@@ -47,10 +47,10 @@ type preauthReply struct {
 }
 
 const (
-	preauthMark = 'K' // No record of TLS begins so.
-	badgeOffset = 2
+	preauthMark          = 'K' // No record of TLS begins so.
+	admissionTokenOffset = 2
 	// A salt is changed at the first preauth after saltLife, or at its maxPerSalt'th. The one before it stays good.
-	// So whoever overhears a badge can soon crowd no lobby with it, and a salt that nobody uses never runs out.
+	// So whoever overhears an admission token can soon crowd no lobby with it, and a salt that nobody uses never runs out.
 	saltLife, maxPerSalt = 10 * time.Second, 4096
 )
 
@@ -101,8 +101,8 @@ func (p pairKey) sum(purpose string, caller uint8, salt, number uint64) []byte {
 	return h.Sum(nil)
 }
 
-func (p pairKey) badge(caller uint8, salt uint64) lobby.Badge {
-	return lobby.Badge(p.sum("kestrel peer's badge\x00", caller, salt, 0))
+func (p pairKey) admissionToken(caller uint8, salt uint64) lobby.AdmissionToken {
+	return lobby.AdmissionToken(p.sum("kestrel peer's badge\x00", caller, salt, 0))
 }
 
 func (p pairKey) mac(k preauth) [16]byte {
@@ -156,29 +156,29 @@ func (a *peerKeys) judge(k preauth, now time.Time) bool {
 	return true
 }
 
-// next makes this replica's next. Its badge is made with the peer's salt, or else with none, for a peer that may have restarted.
+// next makes this replica's next. Its admission token is made with the peer's salt, or else with none, for a peer that may have restarted.
 // If no key of the peer's is known, the preauth only asks for a reply.
 func (a *peerKeys) next(own uint8, salted bool) preauth {
 	key := a.replied
 	if key.secret == nil {
 		key = a.listed
 	}
-	k := preauth{Mark: preauthMark, Place: own, Badge: key.badge(own, 0), Salt: a.theirs, Number: randomNumber()}
+	k := preauth{Mark: preauthMark, Place: own, AdmissionToken: key.admissionToken(own, 0), Salt: a.theirs, Number: randomNumber()}
 	if salted {
-		k.Badge = key.badge(own, a.theirs)
+		k.AdmissionToken = key.admissionToken(own, a.theirs)
 	}
 	k.MAC = key.mac(k)
 	return k
 }
 
-// routes leads the peer's calls to its own lobby. A badge with no salt is good for as long as the keys are,
+// routes leads the peer's calls to its own lobby. An admission token with no salt is good for as long as the keys are,
 // so such calls have another lobby, where one that was overheard can hold up only a peer that needs a reply.
 func (a *peerKeys) routes(peer uint8, own, unsalted int) (routes []lobby.Route) {
 	for _, key := range a.keys() {
 		routes = append(routes,
-			lobby.Route{Badge: key.badge(peer, a.current.value), Lobby: own},
-			lobby.Route{Badge: key.badge(peer, a.previous.value), Lobby: own},
-			lobby.Route{Badge: key.badge(peer, 0), Lobby: unsalted})
+			lobby.Route{AdmissionToken: key.admissionToken(peer, a.current.value), Lobby: own},
+			lobby.Route{AdmissionToken: key.admissionToken(peer, a.previous.value), Lobby: own},
+			lobby.Route{AdmissionToken: key.admissionToken(peer, 0), Lobby: unsalted})
 	}
 	return routes
 }

@@ -33,7 +33,7 @@ func FuzzWhatAStrangerSendsAPeer(f *testing.F) {
 		k := decodeFixed[preauth](b)
 		k.Salt = tr.preauth.with[2].current.value // Every reply tells him that.
 		if peer, _ := tr.answer(k); peer != 0 {
-			t.Errorf("%x was taken for a knock of replica %d", b, peer)
+			t.Errorf("%x was taken for an initiation of replica %d", b, peer)
 		}
 	})
 }

@@ -64,15 +64,15 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		return nil, err
 	}
 	for _, e := range events[:min(len(events), limit)] {
-		stamp, err := blocks.stamp(e.Height)
+		blockTag, err := blocks.blockTag(e.Height)
 		if err != nil {
 			return nil, err
 		}
-		described, err := q.describeEvent(now, stamp, *account, e)
+		described, err := q.describeEvent(now, blockTag, *account, e)
 		if err != nil {
 			return nil, err
 		}
-		described.Place(api.Position(e.EventID), stamp)
+		described.Place(api.Position(e.EventID), blockTag)
 		answer.Events = append(answer.Events, described)
 	}
 	switch answer.More = len(events) > limit; {
@@ -90,14 +90,14 @@ func badCursor() error { return connect.NewError(connect.CodeInvalidArgument, ap
 
 // checkCursor refuses one that may be of another history. Whoever reads back from a bare one skips nothing by it.
 func checkCursor(blocks timeline, request *api.FeedRequest) error {
-	position, stamp, err := api.ParseCursor(cmp.Or(request.Cursor, "0"))
+	position, blockTag, err := api.ParseCursor(cmp.Or(request.Cursor, "0"))
 	if err != nil {
 		return badCursor()
 	}
-	if stamp == (api.Stamp{}) && (request.NewestFirst || position.Height+1 < blocks.floor) {
+	if blockTag == (api.BlockTag{}) && (request.NewestFirst || position.Height+1 < blocks.floor) {
 		return nil
 	}
-	undone, err := blocks.check(position, stamp)
+	undone, err := blocks.check(position, blockTag)
 	if undone != nil {
 		return undone.Refusal()
 	}
@@ -135,8 +135,8 @@ var eventKinds = map[chain.Kind]api.EventKind{
 }
 
 // describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
-func (q *Service) describeEvent(now forecast.View, stamp api.Stamp, account ledger.Account, e archive.Event) (_ *api.Event, err error) {
-	described, m := &api.Event{At: &api.Moment{Height: e.Height, Time: timestamppb.New(time.UnixMilli(int64(stamp.Time)))}}, e.Move
+func (q *Service) describeEvent(now forecast.View, blockTag api.BlockTag, account ledger.Account, e archive.Event) (_ *api.Event, err error) {
+	described, m := &api.Event{At: &api.Moment{Height: e.Height, Time: timestamppb.New(time.UnixMilli(int64(blockTag.Time)))}}, e.Move
 	if e.Kind != archive.Returned {
 		described.Move, err = q.describeMove(now, m)
 		if err != nil {

@@ -14,7 +14,7 @@ import (
 
 // History implements api.LedgerHandler.
 func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*api.HistoryResponse, error) {
-	position, stamp, err := api.ParseCursor(cmp.Or(request.Cursor, "0"))
+	position, blockTag, err := api.ParseCursor(cmp.Or(request.Cursor, "0"))
 	if err != nil {
 		return nil, badCursor()
 	}
@@ -27,7 +27,7 @@ func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*ap
 		return nil, err
 	}
 	answer, at := &api.HistoryResponse{Height: head.Height}, cmp.Or(request.At, head.Height)
-	answer.Undone, err = blocks.check(position, stamp)
+	answer.Undone, err = blocks.check(position, blockTag)
 	switch {
 	case err != nil:
 		return nil, err
@@ -41,13 +41,13 @@ func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*ap
 }
 
 // NameBlock returns what a receipt says of a block, and the history that it is of.
-func (q *Service) NameBlock(height uint64) (api.Stamp, api.Lineage, error) {
+func (q *Service) NameBlock(height uint64) (api.BlockTag, api.Lineage, error) {
 	blocks, err := q.timeline(q.head())
 	if err != nil {
-		return api.Stamp{}, nil, err
+		return api.BlockTag{}, nil, err
 	}
-	stamp, err := blocks.stamp(height)
-	return stamp, blocks.runs, err
+	blockTag, err := blocks.blockTag(height)
+	return blockTag, blocks.runs, err
 }
 
 func (q *Service) head() (head chain.Header) {

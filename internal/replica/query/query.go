@@ -91,7 +91,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	err := q.Reads.Read(ctx, func(l *ledger.Ledger) {
 		answer.Height, answer.Era, answer.Cursor = l.Height(), q.Applied.Era, "0"
 		if answer.Height > 0 {
-			answer.Cursor = api.Stamp{Time: uint64(l.Head().Time), Era: answer.Era}.Cursor(api.Position{Height: answer.Height, Index: api.EndOfBlock})
+			answer.Cursor = api.BlockTag{Time: uint64(l.Head().Time), Era: answer.Era}.Cursor(api.Position{Height: answer.Height, Index: api.EndOfBlock})
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())

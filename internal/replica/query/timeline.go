@@ -34,23 +34,23 @@ func (t timeline) stretches() []*api.Stretch {
 	return all
 }
 
-func (t timeline) stamp(height uint64) (api.Stamp, error) {
+func (t timeline) blockTag(height uint64) (api.BlockTag, error) {
 	if height == 0 {
-		return api.Stamp{}, nil
+		return api.BlockTag{}, nil
 	}
 	at, err := t.timeOf(height)
-	return api.Stamp{Time: at, Era: t.eraAt(height)}, err
+	return api.BlockTag{Time: at, Era: t.eraAt(height)}, err
 }
 
 // endOf is the cursor of a block's end.
 func (t timeline) endOf(height uint64) (string, error) {
-	stamp, err := t.stamp(height)
-	return stamp.Cursor(api.Position{Height: height, Index: api.EndOfBlock}), err
+	blockTag, err := t.blockTag(height)
+	return blockTag.Cursor(api.Position{Height: height, Index: api.EndOfBlock}), err
 }
 
 // check returns two nils if a cursor's block is the ledger's. If it cannot tell, it fails.
-func (t timeline) check(at api.Position, theirs api.Stamp) (*api.Undone, error) {
-	standing, bare := t.runs.Has(api.BlockName{Height: at.Height, Stamp: theirs}), theirs == api.Stamp{}
+func (t timeline) check(at api.Position, theirs api.BlockTag) (*api.Undone, error) {
+	standing, bare := t.runs.Has(api.BlockName{Height: at.Height, BlockTag: theirs}), theirs == api.BlockTag{}
 	switch {
 	case standing == api.Unknown && bare:
 		return nil, t.unplaced(at)
@@ -58,7 +58,7 @@ func (t timeline) check(at api.Position, theirs api.Stamp) (*api.Undone, error) 
 		return nil, t.pruned()
 	case standing == api.Stands && !bare && at.Height >= t.floor:
 		// The block itself also shows a restore that was too quick to end a run, or across which the clocks went back.
-		ours, err := t.stamp(at.Height)
+		ours, err := t.blockTag(at.Height)
 		if err != nil || ours == theirs {
 			return nil, err
 		}
@@ -89,8 +89,8 @@ func (t timeline) unplaced(at api.Position) error {
 	backTo, err := t.backTo(t.runs.Unbroken())
 	refusal := &api.Unplaced{BackTo: backTo, Height: t.runs.Unbroken()}
 	if err == nil && t.floor <= at.Height && at.Height <= t.head {
-		var now api.Stamp
-		now, err = t.stamp(at.Height)
+		var now api.BlockTag
+		now, err = t.blockTag(at.Height)
 		refusal.Cursor = now.Cursor(at)
 	}
 	if err != nil {

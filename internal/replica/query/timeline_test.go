@@ -44,11 +44,11 @@ func (h history) shares(other history) (height uint64) {
 }
 
 func (t timeline) ask(cursor string) (*api.Undone, error) {
-	at, stamp, err := api.ParseCursor(cursor)
+	at, blockTag, err := api.ParseCursor(cursor)
 	if err != nil {
 		return nil, err
 	}
-	return t.check(at, stamp)
+	return t.check(at, blockTag)
 }
 
 // Any history may go on from any block of any earlier one, also of one that had been lost (bugs 2020 and 2682).
@@ -64,7 +64,7 @@ func TestJustTheCursorsOfLostBlocksAreUndoneAndNoneLeadsPastWhereItsHistoryParts
 		blocks := ours.timeline(1 + seed%2*random.Uint64N(uint64(len(ours)-1)))
 		for _, theirs := range all {
 			for height, at := range theirs {
-				cursor := api.Stamp{Time: at}.Cursor(api.Position{Height: uint64(height), Index: api.EndOfBlock})
+				cursor := api.BlockTag{Time: at}.Cursor(api.Position{Height: uint64(height), Index: api.EndOfBlock})
 				undone, err := blocks.ask(cursor)
 				if shared := ours.shares(theirs); err != nil || undone != nil != (uint64(height) > shared) || undone.GetShared() > shared {
 					t.Fatalf("seed %d: %s shares %d blocks, and is answered %v, %v", seed, cursor, shared, undone, err)

@@ -18,7 +18,7 @@ type arrival struct {
 }
 
 // accept keeps nothing for a stranger. The kernel holds each connection until it has sent something,
-// and if that is not a good knock, it is reset at once. It waits for no caller.
+// and if that is not a good initiation, it is reset at once. It waits for no caller.
 //
 // A lobby is busy if it has had a turn within busyFor. The busy ones wait in a line of their own, and only the first of
 // that line waits with the rest. So however many lobbies the liars flood, they hold up neither a quiet one nor the common listener for long.
@@ -65,8 +65,8 @@ func (p *Port) judge(conn net.Conn, packet []byte) error {
 	if err != nil {
 		return err
 	}
-	awaitKnock(s)
-	n, _ := s.read(packet) // Whatever went wrong, there is then no knock.
+	awaitInitiation(s)
+	n, _ := s.read(packet) // Whatever went wrong, there is then no initiation.
 	p.admit(s, packet[:n])
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// A firewall that tracks connections drops every new one once its table is full, before any badge is read,
+// A firewall that tracks connections drops every new one once its table is full, before any admission token is read,
 // and a stranger can fill that table. Old connections go on, so blocks are made while a seat that has restarted is kept out.
 // The firewall in deploy/ does not track this port. Behind one that does, the replica says so, and makes no tick while the table is full.
 

@@ -81,7 +81,7 @@ func TestAReplicaNoticesAFirewallThatIsLoadedAfterItsSeatsHaveConnected(t *testi
 	must(t, err)
 	defer s.reset()
 
-	p, _ := hailedPort(t)
+	p, _ := tokenPort(t)
 	l := &loop{Port: p, seats: []*seat{{players: []*playerConn{{socket: s}}}}}
 	p.noteTracking(s)
 	must(t, exec.Command(nft, "add table inet usual; add chain inet usual in { type filter hook input priority 0; }; add rule inet usual in ct state established accept").Run())
@@ -116,7 +116,7 @@ func TestAConnectionThatAStrictFirewallNeverTookUpDoesNotShowThePortUntracked(t 
 	must(t, err)
 	defer s.reset()
 
-	p, _ := hailedPort(t)
+	p, _ := tokenPort(t)
 	l := &loop{Port: p, seats: []*seat{{players: []*playerConn{{socket: s}}}}}
 	l.recheckTracking(time.Now())
 	if p.wouldShutOut(true) {

@@ -10,7 +10,7 @@ import (
 )
 
 // serveDatagrams serves UDP at the listener's address until ctx ends. The sockets for probes
-// must be opened before the one for hails. Until they are, the link counts as jammed.
+// must be opened before the one for token requests. Until they are, the link counts as jammed.
 func (p *Port) serveDatagrams(ctx context.Context, at net.Addr) {
 	for warned := false; p.Probes != nil; warned = true {
 		serve, err := p.Probes.Open(at.(*net.TCPAddr).AddrPort())
@@ -24,13 +24,13 @@ func (p *Port) serveDatagrams(ctx context.Context, at net.Addr) {
 			break
 		}
 		if !warned {
-			p.Log.Warn("the seats' port is not free for UDP, so this replica answers no hail and makes no tick until it is", "error", err)
+			p.Log.Warn("the seats' port is not free for UDP, so this replica answers no token request and makes no tick until it is", "error", err)
 		}
 		if !wait.For(ctx, p.timing.Redial) {
 			return
 		}
 	}
-	p.answerHails(ctx, at)
+	p.answerTokenRequests(ctx, at)
 }
 
 // noteCaller tells the probes where a seat has called from. A call from the replica's own address has not left the machine.

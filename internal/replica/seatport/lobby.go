@@ -21,18 +21,18 @@ import (
 // that with a fifth of a gigabit, which is no jam, and so can the other seats.
 //
 // So each of a seat's two validators has a lobby: a listener on the same port, with a queue of its own. The kernel sends a call there
-// if its very first packet shows that lobby's badge, wherever it comes from. Any other call waits at the common
-// listener. They all take turns to have a knock judged.
+// if its very first packet shows that lobby's admission token, wherever it comes from. Any other call waits at the common
+// listener. They all take turns to have an initiation judged.
 //
-// Some paths drop hails, or SYNs that carry data, and a seat's SYN is then bare. The kernel would drop that too if the common queue were full.
+// Some paths drop token requests, or SYNs that carry data, and a seat's SYN is then bare. The kernel would drop that too if the common queue were full.
 // So while that queue is crowded, bare SYNs go to the cookie listener. That has no queue, answers each with a SYN cookie, and keeps nothing.
-// The kernel then picks a listener afresh for the packet that holds the knock. With a badge, that reaches its lobby.
+// The kernel then picks a listener afresh for the packet that holds the initiation. With an admission token, that reaches its lobby.
 // Without one, it has the same chance of a place in the common queue as a stranger's packet, and the seat sends copies until one gets in.
 
 const (
 	// lobbyQueue is how many connections may wait in a lobby. A validator makes three calls at once.
 	lobbyQueue = 16
-	// saltLife is how long a badge is good. A call that is on its way at the change goes to the common listener.
+	// saltLife is how long an admission token is good. A call that is on its way at the change goes to the common listener.
 	saltLife = 10 * time.Second
 
 	// The common queue is crowded once so many calls wait in it. It is then cut to this length, so that a call which gets in is soon judged.
@@ -47,17 +47,17 @@ type lobbies struct {
 	*Port
 	common net.Listener
 	// cookieListener is an ordinary lobby until it is first needed, since the kernel sends calls to any listener until it has a program.
-	cookieListener net.Listener
-	accepting      sync.WaitGroup
-	opened         int // This counts the cookie listener too.
-	badges         []seatwire.Badge
+	cookieListener  net.Listener
+	accepting       sync.WaitGroup
+	opened          int // This counts the cookie listener too.
+	admissionTokens []seatwire.AdmissionToken
 
 	crowdedAt time.Time // The common queue was last seen crowded then. It is zero once that no longer counts.
 	usualRoom int       // The common queue had this length before it was cut.
 	cookies   bool      // The kernel sent SYN cookies when that was last checked. Without them the cookie listener would answer nobody.
 }
 
-// keepLobbies has the kernel know the seats' badges, and whether the cookie listener is in use, until ctx ends.
+// keepLobbies has the kernel know the seats' admission tokens, and whether the cookie listener is in use, until ctx ends.
 func (p *Port) keepLobbies(ctx context.Context, common net.Listener) {
 	l := &lobbies{Port: p, common: common}
 	defer l.accepting.Wait()
@@ -78,15 +78,15 @@ func (p *Port) keepLobbies(ctx context.Context, common net.Listener) {
 			return
 		}
 		if ctx.Err() == nil {
-			p.reportBadges(err)
+			p.reportAdmissionTokens(err)
 		}
 	}
 }
 
-// renew makes the seats' badges under a salt, and opens any listener that is missing.
+// renew makes the seats' admission tokens under a salt, and opens any listener that is missing.
 func (l *lobbies) renew(ctx context.Context, salt uint64) error {
-	badges := l.Host.Badges(l.told.Load().Seats, salt)
-	for ; l.opened < 1+len(badges); l.opened++ {
+	admissionTokens := l.Host.AdmissionTokens(l.told.Load().Seats, salt)
+	for ; l.opened < 1+len(admissionTokens); l.opened++ {
 		listener, err := openLobby(l.common)
 		if err != nil {
 			return err
@@ -98,7 +98,7 @@ func (l *lobbies) renew(ctx context.Context, salt uint64) error {
 		l.accepting.Go(func() { l.accept(ctx, listener, true) })
 	}
 	noCookies := checkCookies()
-	l.badges, l.cookies = badges, noCookies == nil
+	l.admissionTokens, l.cookies = admissionTokens, noCookies == nil
 	return errors.Join(l.steer(), noCookies)
 }
 
@@ -106,20 +106,22 @@ func openLobby(common net.Listener) (net.Listener, error) {
 	return lobby.Open(common, lobbyQueue, tuneLobby)
 }
 
-func (l *lobbies) steer() error { return steer(l.common, l.badges, l.cookies && !l.crowdedAt.IsZero()) }
+func (l *lobbies) steer() error {
+	return steer(l.common, l.admissionTokens, l.cookies && !l.crowdedAt.IsZero())
+}
 
-// steer sends each badge to its lobby, and bare SYNs to the cookie listener if that is in use.
-func steer(common net.Listener, badges []seatwire.Badge, useCookies bool) error {
+// steer sends each admission token to its lobby, and bare SYNs to the cookie listener if that is in use.
+func steer(common net.Listener, admissionTokens []seatwire.AdmissionToken, useCookies bool) error {
 	const cookieListener, firstLobby = 1, 2
 	var routes []lobby.Route
-	for i, badge := range badges {
-		routes = append(routes, lobby.Route{Badge: lobby.Badge(badge), Lobby: firstLobby + i})
+	for i, admissionToken := range admissionTokens {
+		routes = append(routes, lobby.Route{AdmissionToken: lobby.AdmissionToken(admissionToken), Lobby: firstLobby + i})
 	}
 	bare := 0
 	if useCookies {
 		bare = cookieListener
 	}
-	return lobby.Steer(common, seatwire.BadgeOffset, routes, bare)
+	return lobby.Steer(common, seatwire.AdmissionTokenOffset, routes, bare)
 }
 
 // watchCrowd begins or ends the use of the cookie listener. It is not always in use, since a connection
@@ -135,7 +137,7 @@ func (l *lobbies) watchCrowd(now time.Time) error {
 		l.crowdedAt = now
 	case waiting >= crowd && l.cookieListener != nil:
 		l.crowdedAt, l.usualRoom = now, room
-		l.Log.Info("strangers crowd the seats' port, so a seat that can show no badge has to send copies of its knock")
+		l.Log.Info("strangers crowd the seats' port, so a seat that can show no admission token has to send copies of its initiation")
 		return errors.Join(forceCookies(l.cookieListener), setQueue(l.common, crowd), l.steer())
 	case crowded && now.Sub(l.crowdedAt) > crowdLife:
 		l.crowdedAt = time.Time{}
@@ -144,25 +146,25 @@ func (l *lobbies) watchCrowd(now time.Time) error {
 	return nil
 }
 
-// reportBadges notes that a part of that defence has failed. It has several, so the success of one takes nothing back.
-func (p *Port) reportBadges(err error) {
+// reportAdmissionTokens notes that a part of that defence has failed. It has several, so the success of one takes nothing back.
+func (p *Port) reportAdmissionTokens(err error) {
 	if err != nil {
 		p.Defences.Report(p.Log, defence.Badges, fmt.Errorf("a flood of calls may keep seats from connecting: %w", err))
 	}
 }
 
-// answerHails serves UDP at the listener's address until ctx ends.
-func (p *Port) answerHails(ctx context.Context, at net.Addr) {
+// answerTokenRequests serves UDP at the listener's address until ctx ends.
+func (p *Port) answerTokenRequests(ctx context.Context, at net.Addr) {
 	for ctx.Err() == nil {
 		socket, err := echo.Share(at.(*net.TCPAddr).AddrPort())
 		if err != nil {
-			p.reportBadges(err)
+			p.reportAdmissionTokens(err)
 			wait.For(ctx, p.timing.Redial)
 			continue
 		}
-		// A gigabit brings this much in 17 ms. Hails may have to wait that long for a core, and their replies for the link.
+		// A gigabit brings this much in 17 ms. Token requests may have to wait that long for a core, and their replies for the link.
 		const buffer = 2 << 20
-		p.reportBadges(errors.Join(socket.SetReadBuffer(buffer), socket.SetWriteBuffer(buffer), dropShortHails(socket), noteAddressees(socket)))
+		p.reportAdmissionTokens(errors.Join(socket.SetReadBuffer(buffer), socket.SetWriteBuffer(buffer), dropShortTokenRequests(socket), noteAddressees(socket)))
 		p.answerAt(ctx, socket)
 	}
 }
@@ -172,13 +174,13 @@ func (p *Port) answerHails(ctx context.Context, at net.Addr) {
 func (p *Port) answerAt(ctx context.Context, socket *net.UDPConn) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	datagram, note := make([]byte, seatwire.HailSize), make([]byte, 64)
+	datagram, note := make([]byte, seatwire.TokenRequestSize), make([]byte, 64)
 	for ctx.Err() == nil {
 		n, noted, _, from, err := socket.ReadMsgUDPAddrPort(datagram, note)
 		if err != nil {
 			continue
 		}
-		reply := p.Host.Hailed(datagram[:n])
+		reply := p.Host.TokenRequested(datagram[:n])
 		if reply == nil {
 			continue
 		}

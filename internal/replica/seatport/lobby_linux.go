@@ -51,12 +51,12 @@ func setQueue(listener net.Listener, room int) error {
 	return nil
 }
 
-// dropShortHails keeps datagrams that cost the link little from taking a place in a socket's queue.
-func dropShortHails(socket *net.UDPConn) error {
+// dropShortTokenRequests keeps datagrams that cost the link little from taking a place in a socket's queue.
+func dropShortTokenRequests(socket *net.UDPConn) error {
 	const udpHeader = 8
 	return lobby.Attach(socket, unix.SO_ATTACH_FILTER, []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: udpHeader + seatwire.HailSize, Jf: 1},
-		{Code: unix.BPF_RET, K: udpHeader + seatwire.HailSize}, {Code: unix.BPF_RET, K: 0},
+		{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: udpHeader + seatwire.TokenRequestSize, Jf: 1},
+		{Code: unix.BPF_RET, K: udpHeader + seatwire.TokenRequestSize}, {Code: unix.BPF_RET, K: 0},
 	})
 }
 

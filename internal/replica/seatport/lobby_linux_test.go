@@ -38,24 +38,24 @@ func say(t *testing.T, to string, packet []byte, patience time.Duration) error {
 	return err
 }
 
-// knockOf returns a knock with a seat's badge.
-func (r *rig) knockOf(caller *seatwire.Caller) []byte {
+// initiationOf returns an initiation with a seat's admission token.
+func (r *rig) initiationOf(caller *seatwire.Caller) []byte {
 	r.await("a connection", func() bool {
 		conn, err := caller.Call(r.t.Context(), r.addresses[0], seatwire.Fetch)
 		return err == nil && conn.Close() == nil
 	})
-	packet, _ := caller.Knock(r.addresses[0], seatwire.Play)
+	packet, _ := caller.Initiation(r.addresses[0], seatwire.Play)
 	return packet
 }
 
-// awaitLobbies returns once the kernel sorts calls by their badges. While the lobbies are being opened, it sends a stranger to any of them.
+// awaitLobbies returns once the kernel sorts calls by their admission tokens. While the lobbies are being opened, it sends a stranger to any of them.
 func (r *rig) awaitLobbies() {
 	for range 2 { // There is room for the second token only when the port has finished with the one that Tell left.
 		r.ports[0].reseated <- struct{}{}
 	}
 }
 
-// fill stops the port judging knocks, and repeats some until their queues are full. A queue that is
+// fill stops the port judging initiations, and repeats some until their queues are full. A queue that is
 // never served stands for one that a flood fills faster than it is served.
 func (r *rig) fill(packets ...[]byte) (resume func()) {
 	r.awaitLobbies()
@@ -72,13 +72,13 @@ func (r *rig) fill(packets ...[]byte) (resume func()) {
 	return resume
 }
 
-// awaitRoom returns once a seat's knock has a place in a queue.
+// awaitRoom returns once a seat's initiation has a place in a queue.
 func (r *rig) awaitRoom(caller *seatwire.Caller) {
 	r.await("room for the seat", func() bool {
 		brief, cancel := context.WithTimeout(r.t.Context(), 200*time.Millisecond)
 		defer cancel()
 		_, _ = caller.Call(brief, r.addresses[0], seatwire.Play) // Nothing is judged, so this only learns the salt.
-		packet, _ := caller.Knock(r.addresses[0], seatwire.Play)
+		packet, _ := caller.Initiation(r.addresses[0], seatwire.Play)
 		return say(r.t, r.addresses[0], packet, 500*time.Millisecond) == nil
 	})
 }
@@ -86,7 +86,7 @@ func (r *rig) awaitRoom(caller *seatwire.Caller) {
 // The seat has never called, and everyone has its address.
 func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
 	r := newRig(t, 125e6, nil)
-	resume := r.fill([]byte{0}, r.knockOf(r.caller(1)))
+	resume := r.fill([]byte{0}, r.initiationOf(r.caller(1)))
 	r.awaitRoom(r.caller(0))
 	if say(t, r.addresses[0], []byte{0}, 100*time.Millisecond) == nil {
 		t.Error("a stranger has found room too")
@@ -96,12 +96,12 @@ func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
 	r.asked(0)
 }
 
-// He reads the knocks of one validator, and repeats them. Its twin calls on a path that he does not hold.
-func TestTheBadgeOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
+// He reads the initiations of one validator, and repeats them. Its twin calls on a path that he does not hold.
+func TestTheAdmissionTokenOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
 	r := newRig(t, 125e6, nil)
 	const tries = 3 // A change of the salt can hide the bug in one try.
 	for range tries {
-		overheard, twins := r.knockOf(r.caller(0)), r.knockOf(r.caller(0))
+		overheard, twins := r.initiationOf(r.caller(0)), r.initiationOf(r.caller(0))
 		resume := r.fill(overheard)
 		err := say(t, r.addresses[0], twins, 500*time.Millisecond)
 		resume()
@@ -114,7 +114,7 @@ func TestTheBadgeOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
 
 func TestANewPlayingKeyTakesTheLobbyFromAThief(t *testing.T) {
 	r, heir := newRig(t, 125e6, nil), 99
-	stolen := r.knockOf(r.caller(0))
+	stolen := r.initiationOf(r.caller(0))
 	r.fill([]byte{0})
 	r.view.Seats = slices.Clone(r.view.Seats)
 	r.view.Seats[0].Playing = chain.KeyOf(secret(heir))
@@ -127,20 +127,24 @@ func TestANewPlayingKeyTakesTheLobbyFromAThief(t *testing.T) {
 	}
 }
 
-func TestAnOverheardBadgeIsSoonOfNoUse(t *testing.T) {
+func TestAnOverheardAdmissionTokenIsSoonOfNoUse(t *testing.T) {
 	r := newRig(t, 125e6, nil)
 	caller := r.caller(0)
-	badge := func() seatwire.Badge { return seatwire.Badge(r.knockOf(caller)[seatwire.BadgeOffset:]) }
-	overheard := r.knockOf(caller)
-	r.await("a new badge", func() bool { return badge() != seatwire.Badge(overheard[seatwire.BadgeOffset:]) })
+	admissionToken := func() seatwire.AdmissionToken {
+		return seatwire.AdmissionToken(r.initiationOf(caller)[seatwire.AdmissionTokenOffset:])
+	}
+	overheard := r.initiationOf(caller)
+	r.await("a new admission token", func() bool {
+		return admissionToken() != seatwire.AdmissionToken(overheard[seatwire.AdmissionTokenOffset:])
+	})
 	r.fill([]byte{0})
 	r.awaitRoom(caller)
 	if say(t, r.addresses[0], overheard, 100*time.Millisecond) == nil {
-		t.Error("the old badge has found room")
+		t.Error("the old admission token has found room")
 	}
 }
 
-func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
+func TestEachAdmissionTokenReachesItsOwnLobby(t *testing.T) {
 	needs.RealClock(t)
 	common, err := net.Listen("tcp", ":0")
 	must(t, err)
@@ -148,27 +152,27 @@ func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 	must(t, err)
 	must(t, forceCookies(cookieListener))
 	defer cookieListener.Close()
-	listeners, badges := []net.Listener{common}, make([]seatwire.Badge, 400)
-	for i := range badges {
+	listeners, admissionTokens := []net.Listener{common}, make([]seatwire.AdmissionToken, 400)
+	for i := range admissionTokens {
 		lobby, err := openLobby(common)
 		must(t, err)
 		listeners = append(listeners, lobby)
 		// Each shares either of its words with many others.
-		badges[i] = seatwire.Badge{3: byte(i / 20), 7: byte(i % 20)}
+		admissionTokens[i] = seatwire.AdmissionToken{3: byte(i / 20), 7: byte(i % 20)}
 	}
 	for _, l := range listeners {
 		defer l.Close()
 	}
-	must(t, steer(common, badges, true))
+	must(t, steer(common, admissionTokens, true))
 	hosts := []string{"127.0.0.1"}
 	if six, err := net.Listen("tcp", "[::1]:0"); err == nil {
 		six.Close()
 		hosts = append(hosts, "::1")
 	}
 	for _, host := range hosts {
-		for badge, want := range map[seatwire.Badge]int{badges[0]: 1, badges[21]: 22, badges[399]: 400, {3: 20}: 0, {7: 20}: 0} {
+		for admissionToken, want := range map[seatwire.AdmissionToken]int{admissionTokens[0]: 1, admissionTokens[21]: 22, admissionTokens[399]: 400, {3: 20}: 0, {7: 20}: 0} {
 			address := net.JoinHostPort(host, strconv.Itoa(common.Addr().(*net.TCPAddr).Port))
-			must(t, say(t, address, append(make([]byte, seatwire.BadgeOffset), badge[:]...), patience))
+			must(t, say(t, address, append(make([]byte, seatwire.AdmissionTokenOffset), admissionToken[:]...), patience))
 			must(t, listeners[want].(*net.TCPListener).SetDeadline(time.Now().Add(patience)))
 			conn, err := listeners[want].Accept()
 			must(t, err)
@@ -177,38 +181,38 @@ func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 	}
 }
 
-func TestOnlyADatagramOfAHailsLengthTakesAPlaceInTheQueue(t *testing.T) {
+func TestOnlyADatagramOfATokenRequestsLengthTakesAPlaceInTheQueue(t *testing.T) {
 	needs.RealClock(t)
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	defer socket.Close()
-	must(t, dropShortHails(socket))
-	for _, length := range []int{0, seatwire.HailSize - 1, seatwire.HailSize} {
+	must(t, dropShortTokenRequests(socket))
+	for _, length := range []int{0, seatwire.TokenRequestSize - 1, seatwire.TokenRequestSize} {
 		_, err := socket.WriteTo(make([]byte, length), socket.LocalAddr())
 		must(t, err)
 	}
 	must(t, socket.SetDeadline(time.Now().Add(patience)))
-	if n, err := socket.Read(make([]byte, 2*seatwire.HailSize)); n != seatwire.HailSize {
+	if n, err := socket.Read(make([]byte, 2*seatwire.TokenRequestSize)); n != seatwire.TokenRequestSize {
 		t.Errorf("the first datagram has %d bytes: %v", n, err)
 	}
 }
 
-// hailedPort returns a port that has no seats, and a hail that it answers.
-func hailedPort(t *testing.T) (p *Port, hail []byte) {
+// tokenPort returns a port that has no seats, and a token request that it answers.
+func tokenPort(t *testing.T) (p *Port, tokenRequest []byte) {
 	hosts, authority := newHosts(t, 1, time.Second)
-	knock, _ := seatwire.NewCaller(secret(0), chain.ID{}, authority).Knock("", seatwire.Play)
-	hail = make([]byte, seatwire.HailSize)
-	copy(hail, knock)
-	return New(Config{Host: hosts[0], Constants: chain.Reference(), Log: slog.New(slog.DiscardHandler)}), hail
+	initiation, _ := seatwire.NewCaller(secret(0), chain.ID{}, authority).Initiation("", seatwire.Play)
+	tokenRequest = make([]byte, seatwire.TokenRequestSize)
+	copy(tokenRequest, initiation)
+	return New(Config{Host: hosts[0], Constants: chain.Reference(), Log: slog.New(slog.DiscardHandler)}), tokenRequest
 }
 
-// answered hails as often as a seat does, and reports whether a reply comes.
-func answered(seat net.Conn, hail []byte) bool {
+// answered token requests as often as a seat does, and reports whether a reply comes.
+func answered(seat net.Conn, tokenRequest []byte) bool {
 	for range 50 {
 		next := time.Now().Add(20 * time.Millisecond)
 		_ = seat.SetDeadline(next) // The read sees any failure.
-		_, _ = seat.Write(hail)
-		if _, err := seat.Read(make([]byte, len(hail))); err == nil {
+		_, _ = seat.Write(tokenRequest)
+		if _, err := seat.Read(make([]byte, len(tokenRequest))); err == nil {
 			return true
 		}
 		time.Sleep(time.Until(next))
@@ -217,20 +221,20 @@ func answered(seat net.Conn, hail []byte) bool {
 }
 
 // A replica that is known by a name listens at all of its addresses.
-func TestAHailIsAnsweredFromTheAddressToWhichItWasSent(t *testing.T) {
+func TestATokenRequestIsAnsweredFromTheAddressToWhichItWasSent(t *testing.T) {
 	needs.RealClock(t)
 	listener, err := net.Listen("tcp", ":0")
 	must(t, err)
 	defer listener.Close()
-	p, hail := hailedPort(t)
-	go p.answerHails(t.Context(), listener.Addr())
+	p, tokenRequest := tokenPort(t)
+	go p.answerTokenRequests(t.Context(), listener.Addr())
 	seat, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: listener.Addr().(*net.TCPAddr).Port})
 	must(t, err)
 	defer seat.Close()
-	(&rig{t: t}).await("a reply", func() bool { return answered(seat, hail) })
+	(&rig{t: t}).await("a reply", func() bool { return answered(seat, tokenRequest) })
 }
 
-func TestHailsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
+func TestTokenRequestsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
 	needs.RealClock(t)
 	needs.OwnNetwork(t)
 	// The kernel is to look for a host for longer than the test waits.
@@ -250,27 +254,27 @@ func TestHailsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
 	for i := range forged {
 		forged[i] = from(byte(2 + i))
 	}
-	p, hail := hailedPort(t)
+	p, tokenRequest := tokenPort(t)
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
 		defer stop()
 		for batch := range 150 { // Their replies would fill the socket three times.
-			for began := time.Now(); !answered(seat, hail); {
+			for began := time.Now(); !answered(seat, tokenRequest); {
 				if time.Since(began) > patience {
-					t.Errorf("no hail is answered after %d forged ones", batch*len(forged))
+					t.Errorf("no token request is answered after %d forged ones", batch*len(forged))
 					return
 				}
 			}
 			for _, conn := range forged {
-				_, _ = conn.Write(hail) // It may be lost, like any datagram.
+				_, _ = conn.Write(tokenRequest) // It may be lost, like any datagram.
 			}
 		}
 	}()
-	p.answerHails(ctx, at)
+	p.answerTokenRequests(ctx, at)
 }
 
-// Its path drops SYNs that carry data, so its badge comes only with the knock. Nothing is judged, and the common queue stays full.
-func TestABadgeThatComesAfterABareSYNStillReachesItsLobby(t *testing.T) {
+// Its path drops SYNs that carry data, so its admission token comes only with the initiation. Nothing is judged, and the common queue stays full.
+func TestAnAdmissionTokenThatComesAfterABareSYNStillReachesItsLobby(t *testing.T) {
 	r := newRig(t, 125e6, nil)
 	caller := r.caller(0)
 	r.awaitLobbies()
@@ -302,7 +306,7 @@ func TestABadgeThatComesAfterABareSYNStillReachesItsLobby(t *testing.T) {
 		brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
 		_, _ = caller.Call(brief, r.addresses[0], seatwire.Play) // Nothing is judged, so this only learns the salt.
-		packet, _ := caller.Knock(r.addresses[0], seatwire.Play)
+		packet, _ := caller.Initiation(r.addresses[0], seatwire.Play)
 		return acknowledged(packet)
 	})
 	if acknowledged([]byte{0}) {

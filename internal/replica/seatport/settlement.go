@@ -19,7 +19,7 @@ func SettlementOf(l *ledger.Ledger) seatwire.Settlement {
 	s := seatwire.Settlement{Confirmed: l.ConfirmedEpoch(), Paid: l.PaidEpoch(), Target: l.TargetEpoch(), Escrow: l.Totals().Escrow}
 	s.Escrow -= min(s.Escrow, l.DebtSum()) // A validator sets the rest against the balances.
 	s.TargetEnd, s.Latest = closed(s.Target).End, closed(s.Confirmed)
-	latest, _ := l.Annal(s.Confirmed)
+	latest, _ := l.EpochHeader(s.Confirmed)
 	s.Before = latest.Before
 	for number := s.Confirmed + 1; number < l.OpenEpoch(); number++ {
 		s.Pending = append(s.Pending, closed(number))

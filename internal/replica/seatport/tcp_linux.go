@@ -40,8 +40,8 @@ func tuneListener(listener any) error {
 // tuneLobby sets the buffer, whose size at the handshake decides how large a window a connection can ever have.
 func tuneLobby(fd int) { setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, mostReceiveBuffer) }
 
-// awaitKnock has nothing to do, since the listener has waited.
-func awaitKnock(*socket) {}
+// awaitInitiation has nothing to do, since the listener has waited.
+func awaitInitiation(*socket) {}
 
 // setBuffer passes the system's limit if the process is allowed to.
 func setBuffer(fd, forced, plain, size int) {

@@ -16,18 +16,18 @@ type tuning struct{}
 
 var errUndefended = errors.New("the seats' port is defended only on Linux")
 
-func tuneListener(net.Listener) error          { return errUndefended }
-func tuneLobby(int)                            {}
-func forceCookies(net.Listener) error          { return errUndefended }
-func checkCookies() error                      { return errUndefended }
-func queueOf(net.Listener) (waiting, room int) { return 0, 0 }
-func setQueue(net.Listener, int) error         { return errUndefended }
-func dropShortHails(*net.UDPConn) error        { return nil }
-func noteAddressees(*net.UDPConn) error        { return nil }
-func fromAddressee([]byte) []byte              { return nil }
+func tuneListener(net.Listener) error           { return errUndefended }
+func tuneLobby(int)                             {}
+func forceCookies(net.Listener) error           { return errUndefended }
+func checkCookies() error                       { return errUndefended }
+func queueOf(net.Listener) (waiting, room int)  { return 0, 0 }
+func setQueue(net.Listener, int) error          { return errUndefended }
+func dropShortTokenRequests(*net.UDPConn) error { return nil }
+func noteAddressees(*net.UDPConn) error         { return nil }
+func fromAddressee([]byte) []byte               { return nil }
 
-// awaitKnock waits a moment, since a connection is accepted before it has sent anything.
-func awaitKnock(s *socket) {
+// awaitInitiation waits a moment, since a connection is accepted before it has sent anything.
+func awaitInitiation(s *socket) {
 	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, 100) // The read sees any failure.
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // ReadPart returns a part, packed, or false if this replica lacks it. It serves the
-// manifest, the kept states, and the annals and inboxes from the oldest of those on.
+// manifest, the kept states, and the epoch headers and inboxes from the oldest of those on.
 // All are in memory, and none takes a lock that a block needs for longer than a few hashes.
 func (s *Service) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
@@ -23,8 +23,8 @@ func (s *Service) ReadPart(id parts.ID) (packed []byte, ok bool) {
 			return packed, true
 		}
 		return s.Applied.Inboxes.Get(id)
-	case id.Kind == parts.OfAnnal:
-		return s.readAnnals(id)
+	case id.Kind == parts.OfEpochHeader:
+		return s.readEpochHeaders(id)
 	case id == parts.ManifestOf(s.Chain):
 		return s.Manifest, true
 	case id.Kind == parts.OfManifest:

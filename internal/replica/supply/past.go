@@ -21,14 +21,14 @@ import (
 // Any seat may ask, so a question costs nothing and waits for nothing. It is answered "lacking", and noted. One goroutine
 // then reads the epochs that were asked for, one at a time and in turn. So seats can delay each other's checks, and nothing else.
 type past struct {
-	start  chain.StateRoot // of the first state
-	first  firstState
-	annals wait.Latest[[]parts.Annal]        // These are of epochs that the ledger has pruned, newest first.
-	inbox  atomic.Pointer[partstore.Inboxes] // It has one epoch, or a run of short ones.
-	served atomic.Bool                       // A part of that has been asked for of late.
+	start        chain.StateRoot // of the first state
+	first        firstState
+	epochHeaders wait.Latest[[]parts.EpochHeader]  // These are of epochs that the ledger has pruned, newest first.
+	inbox        atomic.Pointer[partstore.Inboxes] // It has one epoch, or a run of short ones.
+	served       atomic.Bool                       // A part of that has been asked for of late.
 
 	mu    sync.Mutex
-	asked map[uint64]bool // These are recorded epochs, and 0 for the first state. See also ofAnnals.
+	asked map[uint64]bool // These are recorded epochs, and 0 for the first state. See also ofEpochHeaders.
 }
 
 const (
@@ -40,8 +40,8 @@ const (
 	runBlocks = 512
 	// mostAsked bounds what seats can have a replica remember.
 	mostAsked = 1 << 14
-	// ofAnnals marks an epoch of which the annals are asked for, and not the messages.
-	ofAnnals = 1 << 62
+	// ofEpochHeaders marks an epoch of which the epoch headers are asked for, and not the messages.
+	ofEpochHeaders = 1 << 62
 )
 
 // ReadSeatsPart is ReadPart, and also serves the past. The public port does not, since a watcher reads the blocks themselves.
@@ -54,11 +54,11 @@ func (s *Service) ReadSeatsPart(id parts.ID) (packed []byte, ok bool) {
 		s.Applied.RLock()
 		l := s.Applied.Ledger
 		_, held := l.Epoch(id.Epoch)
-		pruned := id.Kind == parts.OfAnnal && !held && id.Epoch < l.RecordedEpoch()
+		pruned := id.Kind == parts.OfEpochHeader && !held && id.Epoch < l.RecordedEpoch()
 		old := id.Kind == parts.OfInbox && id.Epoch > 0 && id.Epoch < l.RecordedEpoch() || id == parts.IndexOf(s.past.start)
 		s.Applied.RUnlock()
 		if pruned {
-			s.past.note(id.Epoch | ofAnnals)
+			s.past.note(id.Epoch | ofEpochHeaders)
 		} else if old {
 			s.past.note(id.Epoch)
 		}
@@ -67,10 +67,10 @@ func (s *Service) ReadSeatsPart(id parts.ID) (packed []byte, ok bool) {
 }
 
 func (p *past) get(id parts.ID) (packed []byte, ok bool) {
-	if id.Kind == parts.OfAnnal {
-		run, _ := p.annals.Get()
+	if id.Kind == parts.OfEpochHeader {
+		run, _ := p.epochHeaders.Get()
 		run = runFrom(run, id)
-		return parts.EncodeAnnals(run[:min(len(run), parts.MostAnnals)]), len(run) > 0
+		return parts.EncodeEpochHeaders(run[:min(len(run), parts.MostEpochHeaders)]), len(run) > 0
 	}
 	if id.Kind != parts.OfInbox {
 		return p.first.get(id)
@@ -125,8 +125,8 @@ func (s *Service) keepPast(ctx context.Context) error {
 		last = epoch
 		switch {
 		case max(epoch, 1) < oldest:
-		case epoch&ofAnnals != 0:
-			s.lendAnnals(ctx, epoch&^ofAnnals)
+		case epoch&ofEpochHeaders != 0:
+			s.lendEpochHeaders(ctx, epoch&^ofEpochHeaders)
 		case epoch == 0:
 			s.remakeFirstState(ctx)
 		default:
@@ -174,18 +174,18 @@ func (s *Service) lendInbox(ctx context.Context, epoch uint64) {
 	}
 }
 
-// lendAnnals serves the annals from a pruned epoch's back, until others are asked for.
-func (s *Service) lendAnnals(ctx context.Context, epoch uint64) {
-	var run []parts.Annal
+// lendEpochHeaders serves the epoch headers from a pruned epoch's back, until others are asked for.
+func (s *Service) lendEpochHeaders(ctx context.Context, epoch uint64) {
+	var run []parts.EpochHeader
 	began := time.Now()
-	for ; epoch > 0 && len(run) < 16*parts.MostAnnals; epoch-- {
+	for ; epoch > 0 && len(run) < 16*parts.MostEpochHeaders; epoch-- {
 		e, err := s.Applied.Epoch(epoch)
 		if err != nil {
 			break
 		}
-		run = append(run, parts.Annal(e.Inputs()))
+		run = append(run, parts.EpochHeader(e.Inputs()))
 	}
-	s.past.annals.Set(run)
+	s.past.epochHeaders.Set(run)
 	wait.For(ctx, max(pastRest*time.Since(began), 300*time.Millisecond))
 }
 

@@ -1,6 +1,6 @@
 // Package supply sees to it that a replica holds the parts that a validator needs, and serves them.
 //
-// Those are the recorded states, the inboxes since, and the terms and annals that lead from one to the other. They come from the
+// Those are the recorded states, the inboxes since, and the terms and epoch headers that lead from one to the other. They come from the
 // replica's own ledger and archive, from seats that upload them, and from its peers. Package partstore holds them.
 package supply
 
@@ -66,10 +66,10 @@ type Service struct {
 	ahead    atomic.Pointer[[]partstore.State]
 	updating sync.Mutex // so that an older list cannot overtake a newer one
 
-	first  firstState
-	past   past
-	copies partstore.Copies
-	annals wait.Latest[[]parts.Annal] // These lead back from the leader's head to its recorded epoch.
+	first        firstState
+	past         past
+	copies       partstore.Copies
+	epochHeaders wait.Latest[[]parts.EpochHeader] // These lead back from the leader's head to its recorded epoch.
 }
 
 // Load begins to read the stored states. Unless it fails, call Stop.

@@ -35,10 +35,10 @@ func namedStates(head seatwire.Summary) (states []partstore.State) {
 	return states
 }
 
-// namedInboxes has the inboxes that a head and some of its annals name. Any may be empty.
-func namedInboxes(head seatwire.Summary, annals []parts.Annal) map[uint64]chain.Inbox {
+// namedInboxes has the inboxes that a head and some of its epoch headers name. Any may be empty.
+func namedInboxes(head seatwire.Summary, epochHeaders []parts.EpochHeader) map[uint64]chain.Inbox {
 	named := map[uint64]chain.Inbox{}
-	for _, a := range annals {
+	for _, a := range epochHeaders {
 		named[a.Inbox.Epoch] = a.Inbox
 	}
 	for _, e := range head.Settlement.Pending {
@@ -59,14 +59,14 @@ func (s *Service) keepWanting(ctx context.Context) error {
 	copiers := map[uint64]*copying{}
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
-	fetching.Go(func() { s.keepAnnalsCopied(ctx) })
+	fetching.Go(func() { s.keepEpochHeadersCopied(ctx) })
 	fetching.Go(func() { s.keepTermsCopied(ctx) })
 	for {
 		head, heard := s.Heads.Followed()
-		annals, learnt := s.annals.Get()
+		epochHeaders, learnt := s.epochHeaders.Get()
 		if head.Live {
 			s.store.Name(namedStates(head.Summary))
-			named := namedInboxes(head.Summary, annals)
+			named := namedInboxes(head.Summary, epochHeaders)
 			// The open epoch's copier stays, since its messages often come a moment after the head.
 			maps.DeleteFunc(named, func(epoch uint64, inbox chain.Inbox) bool {
 				return epoch != head.Standing.Open.Epoch && s.Applied.Inboxes.Has(inbox)

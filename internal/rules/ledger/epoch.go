@@ -27,7 +27,7 @@ type Epoch struct {
 	PagesLeft uint32
 	unpaid    pageSet // empty unless PagesLeft is positive
 
-	Annal, Before chain.Hash // of its own annal and of the one before, from the confirmation
+	EpochHeader, Before chain.Hash // of its own epoch header and of the one before, from the confirmation
 
 	// Unfunded is the sum of the pages that were proved when the escrow could not cover
 	// them. It is 0 unless the guest has made money, or a false claim was confirmed.

@@ -182,9 +182,9 @@ func (w *world) tell(b *chain.Block) {
 		e.accounts = chain.Account(w.Accounts())
 		e.ConfirmedAt, e.Span, e.End, e.Claimant = b.Height, c.Span, c.End, c.Claimant
 		if c.Epoch > 1 {
-			e.Before = epoch(c.Epoch - 1).Annal
+			e.Before = epoch(c.Epoch - 1).EpochHeader
 		}
-		e.Annal = chain.Annal{Start: e.Start, Inbox: chain.Inbox{Epoch: c.Epoch, Messages: e.Messages, Root: e.Inbox}, Before: e.Before}.Hash()
+		e.EpochHeader = chain.EpochHeader{Start: e.Start, Inbox: chain.Inbox{Epoch: c.Epoch, Messages: e.Messages, Root: e.Inbox}, Before: e.Before}.Hash()
 		for first := uint32(0); first < e.Withdrawals; first += abi.PageRecords {
 			e.unpaid = append(e.unpaid, first/abi.PageRecords)
 		}

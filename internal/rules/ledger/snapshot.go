@@ -94,7 +94,7 @@ func (l *Ledger) Snapshot() []byte {
 	}
 	tail.Section(amendmentsSection, l.writeAmendments)
 	tail.Section(absencesSection, l.writeAbsences)
-	tail.Section(annalsSection, l.writeAnnals)
+	tail.Section(epochHeadersSection, l.writeEpochHeaders)
 	tail.Section(feeRiseSection, l.writeFeeRise)
 	tail.Section(unbondingSection, l.writeLaterUnbonding)
 	tail.Section(ownersSection, l.writeOwners)
@@ -193,8 +193,8 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	r.Sections(wire.Sections{
 		referencesSection: next.readReferences, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
 		formerFeesSection: next.readFormerFees, debtsSection: next.readDebts,
-		annalsSection:     next.readAnnals,
-		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
+		epochHeadersSection: next.readEpochHeaders,
+		amendmentsSection:   next.readAmendments, absencesSection: next.readAbsences,
 		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,
 		unbondingSection:    next.readLaterUnbonding,
 		unrefundableSection: next.readUnrefundable, applicationsSection: next.readApplications,

@@ -2,9 +2,9 @@
 //
 // New connections wait in a queue of the kernel's, which drops those that do not fit. A lobby is
 // a second listener on the same port, with a queue of its own. The kernel sends a call there if its
-// very first packet shows a badge, wherever it comes from. Any other call waits at the common listener.
+// very first packet shows an admission token, wherever it comes from. Any other call waits at the common listener.
 //
-// A badge only buys a place in a queue. Whoever accepts the call must still find out who made it.
+// An admission token only buys a place in a queue. Whoever accepts the call must still find out who made it.
 package lobby
 
 import (
@@ -13,13 +13,13 @@ import (
 	"syscall"
 )
 
-// Badge is a secret of a caller and a listener, which travels in the clear.
-type Badge [8]byte
+// AdmissionToken is a secret of a caller and a listener, which travels in the clear.
+type AdmissionToken [8]byte
 
-// Route sends the calls that show a badge to a lobby. Lobbies count from 1, in the order of their opening.
+// Route sends the calls that show an admission token to a lobby. Lobbies count from 1, in the order of their opening.
 type Route struct {
-	Badge Badge
-	Lobby int
+	AdmissionToken AdmissionToken
+	Lobby          int
 }
 
 // Arrived reads what a connection has received so far, without waiting. It returns how many bytes that is.

@@ -61,8 +61,8 @@ func share(fd int) error {
 	)
 }
 
-// Steer replaces the routes of a port that has a lobby. The kernel looks for a badge at an offset in the first packet's payload.
-// A packet with no payload goes to the lobby numbered bare. Any other that shows no badge goes to 0, which is the common listener.
+// Steer replaces the routes of a port that has a lobby. The kernel looks for an admission token at an offset in the first packet's payload.
+// A packet with no payload goes to the lobby numbered bare. Any other that shows no admission token goes to 0, which is the common listener.
 func Steer(common net.Listener, offset uint32, routes []Route, bare int) error {
 	const store, recall, ifEqual = unix.BPF_ST, unix.BPF_LD | unix.BPF_MEM, unix.BPF_JMP | unix.BPF_JEQ
 	program := []unix.SockFilter{
@@ -70,10 +70,10 @@ func Steer(common net.Listener, offset uint32, routes []Route, bare int) error {
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: offset}, {Code: store, K: 0},
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: offset + 4}, {Code: store, K: 1},
 	}
-	// If two badges in a row have the same first word, that is tested once. Otherwise the program for 200 seats would be too long for an older kernel.
+	// If two admission tokens in a row have the same first word, that is tested once. Otherwise the program for 200 seats would be too long for an older kernel.
 	for len(routes) > 0 {
-		first, sharing := [4]byte(routes[0].Badge[:]), 1
-		if len(routes) > 1 && [4]byte(routes[1].Badge[:]) == first {
+		first, sharing := [4]byte(routes[0].AdmissionToken[:]), 1
+		if len(routes) > 1 && [4]byte(routes[1].AdmissionToken[:]) == first {
 			sharing = 2
 		}
 		program = append(program, []unix.SockFilter{
@@ -81,7 +81,7 @@ func Steer(common net.Listener, offset uint32, routes []Route, bare int) error {
 		}...)
 		for _, r := range routes[:sharing] {
 			program = append(program, []unix.SockFilter{
-				{Code: ifEqual, K: binary.BigEndian.Uint32(r.Badge[4:]), Jf: 1}, {Code: unix.BPF_RET, K: uint32(r.Lobby)},
+				{Code: ifEqual, K: binary.BigEndian.Uint32(r.AdmissionToken[4:]), Jf: 1}, {Code: unix.BPF_RET, K: uint32(r.Lobby)},
 			}...)
 		}
 		routes = routes[sharing:]
@@ -103,13 +103,13 @@ func Attach(socket any, option int, program []unix.SockFilter) error {
 // Dialer makes calls whose first write travels with the last packet of TCP's handshake. Silent callers
 // can force a listener into SYN cookies, and it would then accept a call before its first bytes have come.
 //
-// With a badge, the first write also travels in the SYN, where the listener's kernel looks. Such a dial succeeds
-// at once, whether or not anyone listens. If the SYN is lost, the next goes without the badge.
-func Dialer(withBadge bool) *net.Dialer {
+// With an admission token, the first write also travels in the SYN, where the listener's kernel looks. Such a dial succeeds
+// at once, whether or not anyone listens. If the SYN is lost, the next goes without the admission token.
+func Dialer(withAdmissionToken bool) *net.Dialer {
 	return &net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) { // Each option only helps, so none may fail the call.
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1)
-			if withBadge {
+			if withAdmissionToken {
 				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1)
 				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
 			}

@@ -104,7 +104,7 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 		}
 		// An epoch's last part is not compressed, and costs the least price however short it is.
 		inbox = guarded*perGuarded + float64(c.MostUnrecorded()+1)*seatwire.LeastPrice
-		trips := c.MostUnrecorded()/uint64(partclient.Outstanding*h.majority()) + c.MostUnrecorded()/parts.MostAnnals + 2
+		trips := c.MostUnrecorded()/uint64(partclient.Outstanding*h.majority()) + c.MostUnrecorded()/parts.MostEpochHeaders + 2
 		ends := float64((chain.MaxUnpaid+2)*stateBytes/32) * worstHashesPerStep * h.HashNs / float64(h.Cores)
 		r.Epochs = time.Duration(trips)*roundTrip + time.Duration(ends)
 	}

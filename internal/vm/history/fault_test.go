@@ -21,7 +21,7 @@ func first(log *machine.Log, kind func(machine.Access) bool) *machine.Access {
 	return &log.Accesses[slices.IndexFunc(log.Accesses, kind)]
 }
 
-// withFault spoils the scout's n'th log, and checks that this is reported once and changes nothing, on the disk either.
+// withFault spoils the pre-executor's n'th log, and checks that this is reported once and changes nothing, on the disk either.
 func withFault(t *testing.T, want *naive, n int, fault func(*machine.Log)) {
 	t.Helper()
 	var said bytes.Buffer
@@ -43,7 +43,7 @@ func withFault(t *testing.T, want *naive, n int, fault func(*machine.Log)) {
 	want.compare(t, whole(t, want.Epoch, Options{File: file}, fine), trace.FrameBits)
 }
 
-func TestEveryFaultOfTheScoutIsCaught(t *testing.T) {
+func TestEveryFaultOfThePreExecutorIsCaught(t *testing.T) {
 	want := newNaive(t, scribbler(t, 13, 400, 0x3ffff))
 	last := int(want.steps) / (trace.FrameSteps * 2 * fine.batchLegs)
 	for name, fault := range map[string]func(*machine.Log){

@@ -50,7 +50,7 @@ func (tl *timeline) add(s *segment) {
 	tl.addWords(next, s.words, bytesPerWord+copied)
 	for _, root := range s.roots {
 		name := root.key / machine.TileChunks
-		tl.roots[name].append(tl.epoch, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
+		tl.roots[name].append(tl.epoch, name, newWriteKey(next, uint32(root.key%machine.TileChunks)), root.value)
 	}
 	tl.size += (bytesPerRoot+copied)*len(s.roots) + len(merkle.Hash{})*len(s.frameRoots)
 	had := len(tl.spans)
@@ -84,7 +84,7 @@ func (tl *timeline) addWords(checkpoint int, words []entry[trace.Word, uint64], 
 		if l := &tl.words[id]; l.wholeAt == checkpoint {
 			valuesOf[word](l.copies[len(l.copies)-1].tile)[place] = value
 		} else {
-			l.append(tl.epoch, machine.Tiles+id, newStamp(checkpoint, place), value)
+			l.append(tl.epoch, machine.Tiles+id, newWriteKey(checkpoint, place), value)
 			tl.size += bytesEach
 		}
 	}
@@ -146,13 +146,13 @@ type tileLog[V word | merkle.Hash] struct {
 }
 
 type write[V any] struct {
-	stamp stamp
-	value V
+	writeKey writeKey
+	value    V
 }
 
 type tileCopy struct {
-	last stamp // This has the checkpoint of the last write that it shows.
-	next int   // This is the place in the log of the first that it does not.
+	last writeKey // This has the checkpoint of the last write that it shows.
+	next int      // This is the place in the log of the first that it does not.
 	tile *machine.Tile
 }
 
@@ -164,7 +164,7 @@ const (
 
 func (l *tileLog[V]) len() int { return len(l.slabs)*writesPerSlab + len(l.tail) }
 
-func (l *tileLog[V]) append(e *epoch, name machine.Node, at stamp, value V) {
+func (l *tileLog[V]) append(e *epoch, name machine.Node, at writeKey, value V) {
 	if l.tail == nil && len(l.slabs) > 0 {
 		l.tail = make([]write[V], 0, writesPerSlab)
 	} else if len(l.tail) == cap(l.tail) {
@@ -182,11 +182,11 @@ func (l *tileLog[V]) append(e *epoch, name machine.Node, at stamp, value V) {
 func (l *tileLog[V]) copyAt(e *epoch, name machine.Node, checkpoint int) {
 	tile := new(machine.Tile)
 	l.read(e, name, checkpoint, tile)
-	l.copies = append(l.copies, tileCopy{newStamp(checkpoint, 0), l.len(), tile})
+	l.copies = append(l.copies, tileCopy{newWriteKey(checkpoint, 0), l.len(), tile})
 }
 
 func (l *tileLog[V]) read(e *epoch, name machine.Node, checkpoint int, into *machine.Tile) {
-	later := newStamp(checkpoint+1, 0)
+	later := newWriteKey(checkpoint+1, 0)
 	copies := sort.Search(len(l.copies), func(i int) bool { return l.copies[i].last >= later })
 	next := 0
 	if copies == 0 {
@@ -201,18 +201,20 @@ func (l *tileLog[V]) read(e *epoch, name machine.Node, checkpoint int, into *mac
 			slab = l.slabs[i/writesPerSlab][:]
 		}
 		for j := max(next-i, 0); j < len(slab); j++ {
-			if slab[j].stamp >= later {
+			if slab[j].writeKey >= later {
 				return
 			}
-			values[slab[j].stamp%tileWords] = slab[j].value
+			values[slab[j].writeKey%tileWords] = slab[j].value
 		}
 	}
 }
 
-// stamp is the first checkpoint that shows a write, and then the value's place
+// writeKey is the first checkpoint that shows a write, and then the value's place
 // in its tile. That leaves room for 2^23 checkpoints; there are at most 2^20 + 1.
-type stamp uint32
+type writeKey uint32
 
 const tileWords = machine.TileSize / 8
 
-func newStamp(checkpoint int, place uint32) stamp { return stamp(checkpoint*tileWords) + stamp(place) }
+func newWriteKey(checkpoint int, place uint32) writeKey {
+	return writeKey(checkpoint*tileWords) + writeKey(place)
+}

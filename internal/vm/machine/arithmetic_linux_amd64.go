@@ -82,7 +82,7 @@ func (t *translator) arithmetic(in instruction) reg {
 }
 
 // divide steers round the two divisions at which the host would trap.
-func (t *translator) divide(o op, a, b place) reg {
+func (t *translator) divide(o op, a, b operand) reg {
 	wide, signed, rest := o < opDivw, (o-opDiv)%2 == 0, (o-opDiv)%4 >= 2
 	done := t.newLabel()
 	t.load(rax, a)

@@ -17,25 +17,25 @@ const (
 	shortRun = 1 << 15
 	// logSteps is a core's share at a time. The last of each run is checked while the other cores wait.
 	logSteps = 1 << 16
-	// scoutAfter is how many short runs in all, each cut off with more to do, take about as long as copying a large memory.
-	scoutAfter = 1 << 9
-	// leastCores is the fewest on which a scout repays the second pass.
+	// preExecuteAfter is how many short runs in all, each cut off with more to do, take about as long as copying a large memory.
+	preExecuteAfter = 1 << 9
+	// leastCores is the fewest on which a pre-executor repays the second pass.
 	leastCores = 2
 )
 
 // CatchUp runs until there is nothing more to do, or ctx ends.
 //
-// Once it has had much to do, a translated Scout runs ahead, and the other cores interpret its logs.
+// Once it has had much to do, a translated PreExecutor runs ahead, and the other cores interpret its logs.
 // Only a log that has passed both checks changes l. After one that fails, l only interprets.
 func (l *Live) CatchUp(ctx context.Context) error {
 	for !l.Run(shortRun) {
-		if l.cutOff++; l.cutOff == scoutAfter && runtime.GOMAXPROCS(0) >= leastCores {
-			l.startScout()
+		if l.cutOff++; l.cutOff == preExecuteAfter && runtime.GOMAXPROCS(0) >= leastCores {
+			l.startPreExecutor()
 		}
-		if l.scout != nil && !l.followScout(ctx) {
+		if l.preExecutor != nil && !l.followPreExecutor(ctx) {
 			slog.Error("the first pass over an epoch was wrong, so the interpreter repeats it; test this machine's memory, and report a bug if that is sound",
 				"good_steps", l.Steps())
-			l.stopScout()
+			l.stopPreExecutor()
 		}
 		if err := ctx.Err(); err != nil {
 			return err
@@ -44,25 +44,25 @@ func (l *Live) CatchUp(ctx context.Context) error {
 	return nil
 }
 
-func (l *Live) startScout() {
-	s := NewScout(&l.cpu.code, l.start, nil)
+func (l *Live) startPreExecutor() {
+	s := NewPreExecutor(&l.cpu.code, l.start, nil)
 	for id, tile := range l.Touched() {
 		s.memory.tiles[id] = tile // Translate copies it.
 	}
 	if s.Translate() == nil {
-		l.scout = s
+		l.preExecutor = s
 		runtime.AddCleanup(l, (*native).close, s.native) // A Live may be dropped at any time.
 	}
 }
 
-func (l *Live) stopScout() {
-	if l.scout != nil {
-		l.scout.Close()
-		l.scout, l.shares = nil, nil
+func (l *Live) stopPreExecutor() {
+	if l.preExecutor != nil {
+		l.preExecutor.Close()
+		l.preExecutor, l.shares = nil, nil
 	}
 }
 
-// share is a log on its way from the scout, through a Verifier, to the Live.
+// share is a log on its way from the pre-executor, through a Verifier, to the Live.
 type share struct {
 	from     trace.Registers
 	log      Log
@@ -70,8 +70,8 @@ type share struct {
 	verified sync.WaitGroup
 }
 
-// followScout runs until the scout stops or ctx ends. It reports false if a log fails a check.
-func (l *Live) followScout(ctx context.Context) (sound bool) {
+// followPreExecutor runs until the pre-executor stops or ctx ends. It reports false if a log fails a check.
+func (l *Live) followPreExecutor(ctx context.Context) (sound bool) {
 	if l.shares == nil {
 		l.shares = make(chan *share, 32)
 		for range cap(l.shares) {
@@ -81,7 +81,7 @@ func (l *Live) followScout(ctx context.Context) (sound bool) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	ordered := make(chan *share, cap(l.shares))
-	go l.runScout(ctx, ordered, l.Registers(), trace.Steps(l.bits)-l.Steps())
+	go l.runPreExecutor(ctx, ordered, l.Registers(), trace.Steps(l.bits)-l.Steps())
 	sound = true
 	for s := range ordered {
 		s.verified.Wait()
@@ -94,13 +94,13 @@ func (l *Live) followScout(ctx context.Context) (sound bool) {
 	return sound
 }
 
-// runScout stops before a halt or a missing message. So only the interpreter decides that there is nothing more to do.
-func (l *Live) runScout(ctx context.Context, out chan<- *share, from trace.Registers, left uint64) {
+// runPreExecutor stops before a halt or a missing message. So only the interpreter decides that there is nothing more to do.
+func (l *Live) runPreExecutor(ctx context.Context, out chan<- *share, from trace.Registers, left uint64) {
 	defer close(out)
-	l.scout.resume(&from, l.inbox, !l.closed)
+	l.preExecutor.resume(&from, l.inbox, !l.closed)
 	for steps := uint64(logSteps); steps == logSteps && ctx.Err() == nil; left -= steps {
 		s := <-l.shares
-		l.scout.Run(&s.log, min(left, logSteps))
+		l.preExecutor.Run(&s.log, min(left, logSteps))
 		s.log.Steps = min(s.log.Steps, left, logSteps)
 		s.from, from, steps = from, s.log.End, s.log.Steps
 		s.verified.Go(func() { s.verify(l.inbox) })

@@ -14,8 +14,8 @@ import (
 )
 
 // catchUpBeside runs some epochs of the real guest on a Live that catches up, and on one that only interprets. The fourth
-// runs out of steps. The first Live gets a scout during the first epoch, and spoil is called during the second.
-func catchUpBeside(t *testing.T, spoil func(*Live)) (scouting bool) {
+// runs out of steps. The first Live gets a pre-executor during the first epoch, and spoil is called during the second.
+func catchUpBeside(t *testing.T, spoil func(*Live)) (preExecuting bool) {
 	t.Helper()
 	const accounts = 5000
 	start, program, err := Genesis(guest.ELF(), slices.Repeat([]uint64{1000}, accounts))
@@ -42,7 +42,7 @@ func catchUpBeside(t *testing.T, spoil func(*Live)) (scouting bool) {
 			quick.closed, plain.closed = block == blocks-1, block == blocks-1
 			if block == 1 && epoch == 0 {
 				quick.cutOff = 0
-				if quick.startScout(); quick.scout == nil {
+				if quick.startPreExecutor(); quick.preExecutor == nil {
 					t.Skip("this system cannot run a translation")
 				}
 			} else if block == 1 && epoch == 1 {
@@ -56,20 +56,20 @@ func catchUpBeside(t *testing.T, spoil func(*Live)) (scouting bool) {
 		quick.NextEpoch()
 		plain.NextEpoch()
 	}
-	scouting = quick.scout != nil && quick.cutOff <= 17 // once for each block since
+	preExecuting = quick.preExecutor != nil && quick.cutOff <= 17 // once for each block since
 	if quick.End().Root() != plain.End().Root() {
 		t.Fatal("its memory is not the interpreter's")
 	}
-	return scouting
+	return preExecuting
 }
 
 func TestCatchingUpAgreesWithTheInterpreter(t *testing.T) {
 	if !catchUpBeside(t, func(*Live) {}) {
-		t.Error("the scout was dropped, or did not do the work")
+		t.Error("the pre-executor was dropped, or did not do the work")
 	}
 }
 
-func TestAScoutThatReadsAMessageBeforeItArrivesIsCaught(t *testing.T) {
+func TestAPreExecutorThatReadsAMessageBeforeItArrivesIsCaught(t *testing.T) {
 	start, program, err := Genesis(guest.ELF(), nil)
 	if err != nil {
 		t.Fatal(err)
@@ -78,23 +78,23 @@ func TestAScoutThatReadsAMessageBeforeItArrivesIsCaught(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if l.startScout(); l.scout == nil {
+	if l.startPreExecutor(); l.preExecutor == nil {
 		t.Skip("this system cannot run a translation")
 	}
-	l.scout.copied = 1
-	if l.followScout(t.Context()) || l.Steps() != 0 {
+	l.preExecutor.copied = 1
+	if l.followPreExecutor(t.Context()) || l.Steps() != 0 {
 		t.Error("it took zeros for the end of an open inbox")
 	}
 }
 
-func TestCatchingUpSurvivesAWrongScout(t *testing.T) {
+func TestCatchingUpSurvivesAWrongPreExecutor(t *testing.T) {
 	for name, spoil := range map[string]func(*Live){
 		"memory": func(l *Live) {
 			for account := trace.Word(0); account < 5000; account += 20 {
-				l.scout.memory.store(abi.Balances/8+account, 7)
+				l.preExecutor.memory.store(abi.Balances/8+account, 7)
 			}
 		},
-		"inbox": func(l *Live) { l.scout.copied = len(l.inbox) }, // It then sees the last epoch's messages.
+		"inbox": func(l *Live) { l.preExecutor.copied = len(l.inbox) }, // It then sees the last epoch's messages.
 		"translation": func(l *Live) {
 			code := l.cpu.code
 			l.cpu.code.instructions = slices.Clone(code.instructions)
@@ -103,14 +103,14 @@ func TestCatchingUpSurvivesAWrongScout(t *testing.T) {
 					l.cpu.code.instructions[i].packed += uint64(opOr - opXor)
 				}
 			}
-			l.stopScout()
-			l.startScout()
+			l.stopPreExecutor()
+			l.startPreExecutor()
 			l.cpu.code = code
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if catchUpBeside(t, spoil) {
-				t.Error("the scout was kept")
+				t.Error("the pre-executor was kept")
 			}
 		})
 	}

@@ -28,10 +28,10 @@ type Live struct {
 	closed bool
 
 	// These are for CatchUp.
-	cutOff int
-	scout  *Scout      // Its memory is always the same as the CPU's, unless it has gone wrong.
-	shares chan *share // These are free.
-	undo   []trace.Effect
+	cutOff      int
+	preExecutor *PreExecutor // Its memory is always the same as the CPU's, unless it has gone wrong.
+	shares      chan *share  // These are free.
+	undo        []trace.Effect
 
 	// OnBalance, if it is set, is told of every store to an account's balance.
 	OnBalance func(account uint32)
@@ -107,12 +107,12 @@ func (l *Live) Run(steps uint64) (idle bool) {
 // report follows some interpreted steps.
 func (l *Live) report(effects []trace.Effect) {
 	l.reportBalances(effects)
-	if l.scout == nil {
+	if l.preExecutor == nil {
 		return
 	}
 	for _, e := range effects {
 		if e.Word.IsMemory() {
-			l.scout.memory.store(e.Word, e.Value)
+			l.preExecutor.memory.store(e.Word, e.Value)
 		}
 	}
 }
@@ -149,14 +149,14 @@ func (l *Live) NextEpoch() {
 	c := l.cpu
 	c.pc, c.steps, c.halted = uint32(c.code.program.Entry), 0, false
 	l.inbox, l.closed = nil, false
-	if l.scout != nil {
-		l.scout.copied = 0
+	if l.preExecutor != nil {
+		l.preExecutor.copied = 0
 	}
 }
 
 // End hashes the state in which an epoch has ended. That is the last use of l.
 func (l *Live) End() *State {
-	l.stopScout()
+	l.stopPreExecutor()
 	return l.cpu.End(l.start)
 }
 

@@ -5,7 +5,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
-// Log is what a Scout says that some frames did. Two checks together prove it, given that all earlier logs were true:
+// Log is what a PreExecutor says that some frames did. Two checks together prove it, given that all earlier logs were true:
 //
 //   - Overlay.Apply finds that each load gives what was last stored there.
 //   - A Verifier finds that the interpreter, given those loads, makes exactly these accesses and ends in the same way.

@@ -45,7 +45,7 @@ func enter(text, memory *byte)
 
 // Translate makes s run the guest as x86-64 code from now on. That costs a copy of the guest's
 // memory. If it fails, as on a system that forbids executable memory, s goes on interpreting.
-func (s *Scout) Translate() error {
+func (s *PreExecutor) Translate() error {
 	if len(s.cpu.code.instructions) > mostTranslated {
 		return errors.New("the guest has too much code to translate")
 	}
@@ -92,7 +92,7 @@ func (n *native) close() {
 }
 
 // run executes whole blocks, but no step past the end'th. It reports false if it could not execute any step.
-func (n *native) run(s *Scout, log *Log, end uint64) bool {
+func (n *native) run(s *PreExecutor, log *Log, end uint64) bool {
 	c := s.cpu
 	if int(c.pc/4) >= len(n.blocks) || n.blocks[c.pc/4] == 0 {
 		return false

@@ -24,11 +24,11 @@ func counter(t *testing.T) (*State, *Code) {
 	return stateWith(t, text, 0)
 }
 
-// passes reports whether a scout's first frames pass both checks.
-func passes(scout *Scout, start *State, code *Code) bool {
-	defer scout.Close()
+// passes reports whether a pre-executor's first frames pass both checks.
+func passes(preExecutor *PreExecutor, start *State, code *Code) bool {
+	defer preExecutor.Close()
 	var log Log
-	scout.Run(&log, 10*trace.FrameSteps)
+	preExecutor.Run(&log, 10*trace.FrameSteps)
 	verifier := NewVerifier(code)
 	verifier.Begin(&start.registers, &log, nil)
 	verifier.Run(new(Tape), 10)
@@ -36,24 +36,24 @@ func passes(scout *Scout, start *State, code *Code) bool {
 	return ok && verifier.Agrees()
 }
 
-// This also shows that it is the translation which runs, since the scout's interpreter has the true code.
+// This also shows that it is the translation which runs, since the pre-executor's interpreter has the true code.
 func TestAWrongTranslationIsCaught(t *testing.T) {
 	start, code := counter(t)
 	for i := abi.MemoryStart / 4; i < len(code.instructions); i++ {
 		wrong := Code{program: code.program, instructions: slices.Clone(code.instructions)}
 		wrong.instructions[i].packed += 8 << 32 // its immediate
-		scout := NewScout(&wrong, start, nil)
-		if err := scout.Translate(); err != nil {
+		preExecutor := NewPreExecutor(&wrong, start, nil)
+		if err := preExecutor.Translate(); err != nil {
 			t.Skip(err)
 		}
-		if scout.cpu.code = *code; passes(scout, start, code) {
+		if preExecutor.cpu.code = *code; passes(preExecutor, start, code) {
 			t.Errorf("instruction %d was translated wrongly, and nothing noticed", i)
 		}
 	}
 }
 
 // The setting is that of systemd's MemoryDenyWriteExecute. It cannot be undone, so it needs a process of its own.
-func TestTheScoutInterpretsWhereExecutableMemoryIsForbidden(t *testing.T) {
+func TestThePreExecutorInterpretsWhereExecutableMemoryIsForbidden(t *testing.T) {
 	const child = "KESTREL_TEST_DENY_EXECUTE"
 	if _, err := unix.PrctlRetInt(unix.PR_GET_MDWE, 0, 0, 0, 0); err != nil {
 		t.Skip("this kernel cannot forbid it:", err)
@@ -69,9 +69,9 @@ func TestTheScoutInterpretsWhereExecutableMemoryIsForbidden(t *testing.T) {
 		t.Fatal(err)
 	}
 	start, code := counter(t)
-	scout := NewScout(code, start, nil)
-	if err := scout.Translate(); err == nil || !passes(scout, start, code) {
-		t.Fatalf("Translate returned %v, or the scout went wrong after that", err)
+	preExecutor := NewPreExecutor(code, start, nil)
+	if err := preExecutor.Translate(); err == nil || !passes(preExecutor, start, code) {
+		t.Fatalf("Translate returned %v, or the pre-executor went wrong after that", err)
 	}
 }
 
@@ -99,15 +99,15 @@ func TestAFaultInTranslatedCodeCostsOnlyTime(t *testing.T) {
 		"a jump into data":    {0x41, 0xff, 0xe7},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if catchUpBeside(t, func(l *Live) { breakText(t, l.scout.native, text...) }) {
-				t.Error("the scout was kept")
+			if catchUpBeside(t, func(l *Live) { breakText(t, l.preExecutor.native, text...) }) {
+				t.Error("the pre-executor was kept")
 			}
 			start, code := counter(t)
-			scout := NewScout(code, start, nil)
-			if err := scout.Translate(); err != nil {
+			preExecutor := NewPreExecutor(code, start, nil)
+			if err := preExecutor.Translate(); err != nil {
 				t.Fatal(err)
 			}
-			if breakText(t, scout.native, text...); passes(scout, start, code) {
+			if breakText(t, preExecutor.native, text...); passes(preExecutor, start, code) {
 				t.Error("a history would take its log")
 			}
 		})
@@ -115,17 +115,17 @@ func TestAFaultInTranslatedCodeCostsOnlyTime(t *testing.T) {
 }
 
 // Go lets no process survive an illegal instruction.
-func TestAfterACrashInTranslatedCodeTheScoutInterprets(t *testing.T) {
+func TestAfterACrashInTranslatedCodeThePreExecutorInterprets(t *testing.T) {
 	const child = "KESTREL_TEST_ILLEGAL"
 	start, code := counter(t)
-	scout := NewScout(code, start, nil)
-	if err := scout.Translate(); err != nil {
+	preExecutor := NewPreExecutor(code, start, nil)
+	if err := preExecutor.Translate(); err != nil {
 		t.Skip(err)
 	}
-	defer scout.Close()
+	defer preExecutor.Close()
 	if os.Getenv(child) != "" {
-		breakText(t, scout.native, 0x0f, 0x0b)
-		passes(scout, start, code)
+		breakText(t, preExecutor.native, 0x0f, 0x0b)
+		passes(preExecutor, start, code)
 		return
 	}
 	t.Setenv(child, "1")
@@ -134,7 +134,7 @@ func TestAfterACrashInTranslatedCodeTheScoutInterprets(t *testing.T) {
 	if err == nil || LearnFromCrash([]byte("panic: runtime error: index out of range")) || !LearnFromCrash(report) {
 		t.Fatalf("only this crash should stop translation: %v\n%s", err, report)
 	}
-	if next := NewScout(code, start, nil); next.Translate() == nil || !passes(next, start, code) {
-		t.Error("the next scout is translated, or wrong")
+	if next := NewPreExecutor(code, start, nil); next.Translate() == nil || !passes(next, start, code) {
+		t.Error("the next pre-executor is translated, or wrong")
 	}
 }

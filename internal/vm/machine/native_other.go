@@ -5,9 +5,9 @@ package machine
 import "errors"
 
 // Translate fails, since only Linux on x86-64 has a translator.
-func (*Scout) Translate() error { return errors.ErrUnsupported }
+func (*PreExecutor) Translate() error { return errors.ErrUnsupported }
 
 type native struct{}
 
-func (*native) run(*Scout, *Log, uint64) bool { return false }
-func (*native) close()                        {}
+func (*native) run(*PreExecutor, *Log, uint64) bool { return false }
+func (*native) close()                              {}

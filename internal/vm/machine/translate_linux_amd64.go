@@ -18,11 +18,11 @@ const (
 
 var guestRegs = []reg{rbx, rbp, rsi, rdi, r8, r9, r10, r11, r12}
 
-func field(offset uintptr) place {
+func field(offset uintptr) operand {
 	return at(memoryReg, int32(offset)-int32(unsafe.Sizeof(hostContext{})))
 }
 
-func registerField(r int) place {
+func registerField(r int) operand {
 	return field(unsafe.Offsetof(hostContext{}.registers) + 8*uintptr(r))
 }
 
@@ -41,7 +41,7 @@ var (
 type translator struct {
 	assembler
 	code   *Code
-	x      [32]place     // where each of the guest's registers is
+	x      [32]operand   // where each of the guest's registers is
 	blocks map[int]label // by the number of the first instruction
 	exit   label         // It takes the pc in rax.
 	cold   []func()      // They emit what seldom runs, after all the rest.
@@ -306,7 +306,7 @@ func (t *translator) access(in instruction, paid int) {
 
 // logAccess appends an Access for the word that holds the address in rax.
 func (t *translator) logAccess(paid int, stored bool) {
-	entry := func(offset uintptr) place { return at(logReg, int32(offset)) }
+	entry := func(offset uintptr) operand { return at(logReg, int32(offset)) }
 	t.load(rcx, inReg(rax))
 	t.shift(true, xShr, rcx, 3)
 	t.load(rdx, indexed(memoryReg, rcx, 3, 0))

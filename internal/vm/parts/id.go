@@ -19,8 +19,8 @@ const (
 	OfMemory Kind = iota
 	OfIndex
 	OfInbox
-	OfManifest // It holds the text of a chain's genesis, whose hash is the chain's id, or else terms or a piece of their image.
-	OfAnnal    // It says what some confirmed epochs were computed from; see annal.go.
+	OfManifest    // It holds the text of a chain's genesis, whose hash is the chain's id, or else terms or a piece of their image.
+	OfEpochHeader // It says what some confirmed epochs were computed from; see epochheader.go.
 )
 
 // ID names a part, and is all that is needed to check it. It is comparable.
@@ -28,7 +28,7 @@ type ID struct {
 	Kind Kind
 	Hash merkle.Hash // This is the root of the memory's subtree, of the state or of the inbox, or the chain's id.
 
-	// An annal has an Epoch. Otherwise the rest is zero unless the kind is OfInbox. Hash is then the root of the
+	// An epoch header has an Epoch. Otherwise the rest is zero unless the kind is OfInbox. Hash is then the root of the
 	// epoch's inbox when it held Messages, and the part starts at message First.
 	Epoch           uint64
 	Messages, First uint32
@@ -52,8 +52,8 @@ func (id ID) String() string {
 		return "index " + id.Hash.String()
 	case OfManifest:
 		return "the manifest of chain " + id.Hash.String()
-	case OfAnnal:
-		return fmt.Sprintf("the annal of epoch %d", id.Epoch)
+	case OfEpochHeader:
+		return fmt.Sprintf("the header of epoch %d", id.Epoch)
 	case OfInbox:
 		return fmt.Sprintf("messages %d to %d of epoch %d", id.First, id.End()-1, id.Epoch)
 	}
@@ -83,7 +83,7 @@ func (id ID) Valid() bool {
 	if id.Kind == OfInbox {
 		return id.First < id.Messages && id.Messages <= 1<<trace.InboxHeight
 	}
-	if id.Kind == OfAnnal {
+	if id.Kind == OfEpochHeader {
 		return id.Epoch > 0 && id.Messages == 0 && id.First == 0
 	}
 	return id.Kind <= OfManifest && id == ID{Kind: id.Kind, Hash: id.Hash}
@@ -100,8 +100,8 @@ func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error
 		return err
 	case id.Kind == OfInbox:
 		return checkInbox(id, data, root)
-	case id.Kind == OfAnnal:
-		_, err := DecodeAnnals(id, data)
+	case id.Kind == OfEpochHeader:
+		_, err := DecodeEpochHeaders(id, data)
 		return err
 	case id.Kind == OfManifest:
 		return checkManifest(id.Hash, data)

@@ -122,12 +122,12 @@ func FuzzInboxPart(f *testing.F) {
 	})
 }
 
-func FuzzAnAnnal(f *testing.F) {
-	annal := parts.Annal{Start: chain.StateRoot{1}, Inbox: chain.Inbox{Epoch: 7, Messages: 3, Root: chain.Hash{2}}, Before: chain.Hash{3}}
-	f.Add(annal.Encode())
-	f.Add(annal.Encode()[:40])
+func FuzzAnEpochHeader(f *testing.F) {
+	epochHeader := parts.EpochHeader{Start: chain.StateRoot{1}, Inbox: chain.Inbox{Epoch: 7, Messages: 3, Root: chain.Hash{2}}, Before: chain.Hash{3}}
+	f.Add(epochHeader.Encode())
+	f.Add(epochHeader.Encode()[:40])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if err := annal.ID().Check(data, merkle.Root); (err == nil) != bytes.Equal(data, annal.Encode()) {
+		if err := epochHeader.ID().Check(data, merkle.Root); (err == nil) != bytes.Equal(data, epochHeader.Encode()) {
 			t.Errorf("%x: %v", data, err)
 		}
 	})

@@ -29,9 +29,9 @@ const (
 	mostRefutations = 4
 )
 
-// TrialAnswer answers the trial that was sent at Stamp, on its sender's clock.
+// TrialAnswer answers the trial that was sent at SentAt, on its sender's clock.
 type TrialAnswer struct {
-	Stamp   uint64
+	SentAt  uint64
 	Storing uint32 // This is as in [fitness].
 }
 
@@ -54,8 +54,8 @@ type trials struct {
 }
 
 // NewTrial makes an append without a term, which Raft never sends and is never shown.
-func NewTrial(stamp uint64, padding []byte) *pb.Message {
-	return &pb.Message{Type: pb.MsgApp.Enum(), Index: new(stamp), Entries: []*pb.Entry{{Data: padding}}}
+func NewTrial(sentAt uint64, padding []byte) *pb.Message {
+	return &pb.Message{Type: pb.MsgApp.Enum(), Index: new(sentAt), Entries: []*pb.Entry{{Data: padding}}}
 }
 
 // IsTrial tells a trial from the messages of Raft.
@@ -136,19 +136,19 @@ func (m *Monitor) judgeTrial() {
 // AnswerTrial stays silent behind the gate, where a replica is of no use to any leader.
 func (m *Monitor) AnswerTrial(from ID, trial *pb.Message) {
 	if m.raft() != nil {
-		m.replica.Send(from, TrialAnswer{Stamp: trial.GetIndex(), Storing: uint32(m.pace.storing.value())})
+		m.replica.Send(from, TrialAnswer{SentAt: trial.GetIndex(), Storing: uint32(m.pace.storing.value())})
 	}
 }
 
 // TakeTrialAnswer counts an answer as quick if an entry, with its storing and applying, would now take clearly less time than the record.
 func (m *Monitor) TakeTrialAnswer(from ID, a TrialAnswer) {
 	t := &m.trials
-	if a.Stamp > m.now() {
+	if a.SentAt > m.now() {
 		return // It answers an earlier boot.
 	}
 	delete(t.silentSince, from)
-	t.took[from] = m.now() - a.Stamp
-	if len(t.sizes) == 0 || a.Stamp != t.sentAt || m.now() > t.sentAt+m.trialLimit() {
+	t.took[from] = m.now() - a.SentAt
+	if len(t.sizes) == 0 || a.SentAt != t.sentAt || m.now() > t.sentAt+m.trialLimit() {
 		return
 	}
 	entry := int(m.now()-t.sentAt) + max(int(a.Storing), m.pace.storing.value()) + m.pace.applying.value()

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-func TestAHailGoesToEachOfANamesAddresses(t *testing.T) {
+func TestATokenRequestGoesToEachOfANamesAddresses(t *testing.T) {
 	needs.RealClock(t)
 	var sockets []net.PacketConn
 	var addresses []string
@@ -21,13 +21,13 @@ func TestAHailGoesToEachOfANamesAddresses(t *testing.T) {
 	}
 	sockets[0].Close() // The first refuses, and the second is silent.
 	go func() {
-		hail := make([]byte, HailSize)
-		_, from, err := sockets[2].ReadFrom(hail)
+		tokenRequest := make([]byte, TokenRequestSize)
+		_, from, err := sockets[2].ReadFrom(tokenRequest)
 		if err == nil {
-			_, _ = sockets[2].WriteTo(echo(hail), from)
+			_, _ = sockets[2].WriteTo(echo(tokenRequest), from)
 		}
 	}()
-	if _, from, answered := exchangeAmong(t.Context(), addresses, make([]byte, HailSize), patientHails); !answered || from.String() != addresses[2] {
+	if _, from, answered := exchangeAmong(t.Context(), addresses, make([]byte, TokenRequestSize), patientTokenRequests); !answered || from.String() != addresses[2] {
 		t.Errorf("it was answered from %v", from)
 	}
 }

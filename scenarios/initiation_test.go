@@ -24,17 +24,17 @@ func (o overheard) Write(packet []byte) (int, error) {
 	return o.Conn.Write(packet)
 }
 
-// The attacker has overheard one knock of the validator's. He repeats it, while his own
-// seats knock as often as they can.
-func TestARepeatedKnockDoesNotKeepItsSeatOut(t *testing.T) {
+// The attacker has overheard one initiation of the validator's. He repeats it, while his own
+// seats initiation as often as they can.
+func TestARepeatedInitiationDoesNotKeepItsSeatOut(t *testing.T) {
 	const busySeats = 100
 	needs.Time(t)
 	x := newTarget(t, "--dishonest="+strconv.Itoa(busySeats+1), "--set=trace_bits=18")
 	addr, honest := x.seatPorts[0], x.caller(0)
-	var knock []byte
+	var initiation []byte
 	honest.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return overheard{conn, &knock}, err
+		return overheard{conn, &initiation}, err
 	}
 	must(honest.Call(x.ctx, addr, seatwire.Play)).Close()
 
@@ -52,8 +52,8 @@ func TestARepeatedKnockDoesNotKeepItsSeatOut(t *testing.T) {
 		})
 	}
 	for range 40 {
-		repeated := knock
-		running.Go(func() { keepKnocking(flooding, new(net.Dialer), addr, repeated, 5*time.Millisecond, func() {}) })
+		repeated := initiation
+		running.Go(func() { keepInitiating(flooding, new(net.Dialer), addr, repeated, 5*time.Millisecond, func() {}) })
 	}
 	wait.For(x.ctx, 9*time.Second)
 	conn, err := honest.Call(x.ctx, addr, seatwire.Play)

@@ -60,9 +60,9 @@ func stateWith(t *testing.T, text []byte, zeros uint64) (*State, *Code) {
 	return start, code
 }
 
-// FuzzScout holds the scout, translated or not, to the interpreter that has a memory of its own. Random
+// FuzzPreExecutor holds the pre-executor, translated or not, to the interpreter that has a memory of its own. Random
 // code soon halts, so both are moved to many places in it, with new registers each time.
-func FuzzScout(f *testing.F) {
+func FuzzPreExecutor(f *testing.F) {
 	for seed := range uint64(150) {
 		f.Add(randomCode(rand.New(rand.NewPCG(seed, 1))), seed)
 	}
@@ -71,10 +71,10 @@ func FuzzScout(f *testing.F) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		start, code := stateWith(t, text, seed%3*TileSize)
 		inbox := []merkle.Hash{merkle.Zero(1), merkle.Zero(2), merkle.Zero(3)}
-		scout := NewScout(code, start, func(n int) []merkle.Hash { return inbox[:min(n, len(inbox))] })
-		defer scout.Close()
+		preExecutor := NewPreExecutor(code, start, func(n int) []merkle.Hash { return inbox[:min(n, len(inbox))] })
+		defer preExecutor.Close()
 		if seed%8 != 0 {
-			if err := scout.Translate(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			if err := preExecutor.Translate(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 				t.Skip(err)
 			}
 		}
@@ -88,7 +88,7 @@ func FuzzScout(f *testing.F) {
 				from[i] = edgy(random, code.program.DataStart)
 			}
 			from[0] = abi.MemoryStart + 4*random.Uint64N(uint64(len(text)/4+1))
-			for _, c := range []*CPU{plain, scout.cpu} {
+			for _, c := range []*CPU{plain, preExecutor.cpu} {
 				c.setRegisters(&from)
 				c.steps, c.halted = 0, false
 			}
@@ -96,9 +96,9 @@ func FuzzScout(f *testing.F) {
 			want.Reset()
 			got.Reset()
 			plain.Run(&want, frames)
-			scout.Run(&log, uint64(frames)*trace.FrameSteps)
+			preExecutor.Run(&log, uint64(frames)*trace.FrameSteps)
 			if log.End != plain.registers() || log.Steps != plain.steps {
-				t.Fatalf("from %x, the scout ends in\n%x after %d steps, and the interpreter in\n%x after %d", from, log.End, log.Steps, plain.registers(), plain.steps)
+				t.Fatalf("from %x, the pre-executor ends in\n%x after %d steps, and the interpreter in\n%x after %d", from, log.End, log.Steps, plain.registers(), plain.steps)
 			}
 			verifier.Begin(&from, &log, inbox)
 			verifier.Run(&got, frames)
@@ -111,7 +111,7 @@ func FuzzScout(f *testing.F) {
 }
 
 // These faults leave a log that agrees with itself, so replaying it to its end would find nothing.
-func TestAScoutWithAWrongMemoryOrInboxIsCaught(t *testing.T) {
+func TestAPreExecutorWithAWrongMemoryOrInboxIsCaught(t *testing.T) {
 	text, _ := binary.Append(nil, binary.LittleEndian, []uint32{
 		0x40000537, // lui a0, Inbox
 		0x020005b7, // lui a1, Balances
@@ -120,12 +120,12 @@ func TestAScoutWithAWrongMemoryOrInboxIsCaught(t *testing.T) {
 	})
 	start, code := stateWith(t, text, 0)
 	for _, wrong := range []struct{ memory, inbox byte }{{0, 0}, {1, 0}, {0, 1}} {
-		scout := NewScout(code, start, func(int) []merkle.Hash { return []merkle.Hash{{wrong.inbox}} })
-		_ = scout.Translate() // It must be caught either way.
-		scout.memory.store(abi.Balances/8, uint64(wrong.memory))
+		preExecutor := NewPreExecutor(code, start, func(int) []merkle.Hash { return []merkle.Hash{{wrong.inbox}} })
+		_ = preExecutor.Translate() // It must be caught either way.
+		preExecutor.memory.store(abi.Balances/8, uint64(wrong.memory))
 		var log Log
-		scout.Run(&log, trace.FrameSteps)
-		scout.Close()
+		preExecutor.Run(&log, trace.FrameSteps)
+		preExecutor.Close()
 		verifier := NewVerifier(code)
 		verifier.Begin(&start.registers, &log, nil)
 		verifier.Run(new(Tape), 1)

@@ -5,49 +5,49 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// No rule reads an annal. The ledger links them since every replica must name the same, whichever epochs it has seen.
+// No rule reads an epoch header. The ledger links them since every replica must name the same, whichever epochs it has seen.
 
-const annalsSection = 7
+const epochHeadersSection = 7
 
-// Annal finds that of a confirmed epoch which is not pruned.
-func (l *Ledger) Annal(number uint64) (_ chain.Annal, found bool) {
+// EpochHeader finds that of a confirmed epoch which is not pruned.
+func (l *Ledger) EpochHeader(number uint64) (_ chain.EpochHeader, found bool) {
 	if e, _ := l.Epoch(number); e.ConfirmedAt > 0 {
 		return e.Inputs(), true
 	}
-	return chain.Annal{}, false
+	return chain.EpochHeader{}, false
 }
 
-// Inputs is the annal of an epoch that is confirmed.
-func (e *Epoch) Inputs() chain.Annal {
-	return chain.Annal{Start: e.Start, Inbox: e.inbox(), Before: e.Before}
+// Inputs is the epoch header of an epoch that is confirmed.
+func (e *Epoch) Inputs() chain.EpochHeader {
+	return chain.EpochHeader{Start: e.Start, Inbox: e.inbox(), Before: e.Before}
 }
 
 // link follows an epoch's confirmation.
 func (l *Ledger) link(e *Epoch) {
 	if e.Number > l.epochs[0].Number {
-		e.Before = l.epoch(e.Number - 1).Annal
+		e.Before = l.epoch(e.Number - 1).EpochHeader
 	}
-	e.Annal = e.Inputs().Hash()
+	e.EpochHeader = e.Inputs().Hash()
 }
 
 // conclude puts in the block what the ledger will forget of an epoch that it has just confirmed.
 func (d *Draft) conclude(e *Epoch) {
 	if d.l.link(e); d.l.constants.RecordEpochs > 0 {
 		d.outcome.Conclusions = append(d.outcome.Conclusions, chain.Conclusion{
-			Annal: e.Inputs(), OpenedAt: e.OpenedAt, ClosedAt: e.ClosedAt, Withdrawals: e.Withdrawals, Claims: e.Claims,
+			EpochHeader: e.Inputs(), OpenedAt: e.OpenedAt, ClosedAt: e.ClosedAt, Withdrawals: e.Withdrawals, Claims: e.Claims,
 		})
 	}
 }
 
-// writeAnnals writes nothing until an epoch has been pruned.
-func (l *Ledger) writeAnnals(w *wire.Writer) {
+// writeEpochHeaders writes nothing until an epoch has been pruned.
+func (l *Ledger) writeEpochHeaders(w *wire.Writer) {
 	if len(l.epochs) > 0 && l.epochs[0].Number > 1 {
 		w.B32(l.epochs[0].Before)
 		wire.WriteList(w, l.retired, Epoch.write)
 	}
 }
 
-func (l *Ledger) readAnnals(r *wire.Reader) {
+func (l *Ledger) readEpochHeaders(r *wire.Reader) {
 	if before := r.B32(); len(l.epochs) > 0 && l.epochs[0].Number > 1 {
 		l.epochs[0].Before, l.retired = before, wire.ReadList(r, 200, readEpoch)
 	} else {
@@ -61,8 +61,8 @@ func (l *Ledger) linkAll() {
 	for i := range l.retired {
 		e := &l.retired[i]
 		e.Before = before
-		e.Annal = e.Inputs().Hash()
-		before = e.Annal
+		e.EpochHeader = e.Inputs().Hash()
+		before = e.EpochHeader
 	}
 	for i := 0; i < len(l.epochs) && l.epochs[i].ConfirmedAt > 0; i++ {
 		l.link(&l.epochs[i])

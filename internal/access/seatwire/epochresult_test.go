@@ -12,50 +12,50 @@ import (
 )
 
 // inquire takes an inquiry to the host, and lets someone on the path change the reply.
-func (m *meeting) inquire(epoch uint64, change func(reply []byte)) (seatwire.Ruling, error) {
+func (m *meeting) inquire(epoch uint64, change func(reply []byte)) (seatwire.EpochResult, error) {
 	m.caller.Dial = func(context.Context, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go func() {
 			defer far.Close()
-			hail := make([]byte, seatwire.HailSize)
-			size, _ := far.Read(hail)
-			_, reply, refusal := m.host.Admit(hail[:size], m.now)
-			if refusal == nil || len(m.host.Hailed(hail)) > len(hail)/2 {
-				m.t.Error("an inquiry was admitted, or a hail got a long reply")
+			tokenRequest := make([]byte, seatwire.TokenRequestSize)
+			size, _ := far.Read(tokenRequest)
+			_, reply, refusal := m.host.Admit(tokenRequest[:size], m.now)
+			if refusal == nil || len(m.host.TokenRequested(tokenRequest)) > len(tokenRequest)/2 {
+				m.t.Error("an inquiry was admitted, or a token request got a long reply")
 			}
 			change(reply)
 			_, _ = far.Write(reply)
 		}()
 		return near, nil
 	}
-	ruling, _, err := m.caller.Inquire(m.t.Context(), "replica", epoch)
-	return ruling, err
+	epochResult, _, err := m.caller.Inquire(m.t.Context(), "replica", epoch)
+	return epochResult, err
 }
 
-func TestAnyoneGetsARulingAndNobodyElseCanMakeOne(t *testing.T) {
+func TestAnyoneGetsAnEpochResultAndNobodyElseCanMakeOne(t *testing.T) {
 	m, size := newMeeting(t), 0
 	leave := func(reply []byte) { size = len(reply) }
-	past := func(n byte) func(uint64) seatwire.Ruling {
-		return func(epoch uint64) seatwire.Ruling {
-			return seatwire.Ruling{Outcome: seatwire.Outcome{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: epoch}}, End: chain.StateRoot{n}}, Era: uint64(n)}
+	past := func(n byte) func(uint64) seatwire.EpochResult {
+		return func(epoch uint64) seatwire.EpochResult {
+			return seatwire.EpochResult{Outcome: seatwire.Outcome{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: epoch}}, End: chain.StateRoot{n}}, Era: uint64(n)}
 		}
 	}
 	m.host.Seat(nil)
 	m.host.Rule(2, past(1))
 	for _, epoch := range []uint64{0, 3} {
-		if _, err := m.inquire(epoch, leave); !errors.Is(err, seatwire.ErrNoRuling) {
+		if _, err := m.inquire(epoch, leave); !errors.Is(err, seatwire.ErrNoEpochResult) {
 			t.Errorf("epoch %d is not confirmed, and the answer is %v", epoch, err)
 		}
 	}
 	for _, n := range []byte{1, 2} { // The second ledger has another past.
 		m.host.Rule(2, past(n))
 		if got, err := m.inquire(1, leave); err != nil || got != past(n)(1) {
-			t.Fatalf("the ruling is %+v, %v", got, err)
+			t.Fatalf("the epoch result is %+v, %v", got, err)
 		}
 	}
 	for i := seatwire.HeaderSize; i < size; i++ {
 		if _, err := m.inquire(1, func(reply []byte) { reply[i] ^= 1 }); err == nil {
-			t.Errorf("a ruling passes with byte %d changed", i)
+			t.Errorf("an epoch result passes with byte %d changed", i)
 		}
 	}
 	for name, caller := range map[string]*seatwire.Caller{
@@ -63,7 +63,7 @@ func TestAnyoneGetsARulingAndNobodyElseCanMakeOne(t *testing.T) {
 	} {
 		m.caller = caller
 		if _, err := m.inquire(1, leave); err == nil {
-			t.Errorf("a ruling passes under another %s", name)
+			t.Errorf("an epoch result passes under another %s", name)
 		}
 	}
 }

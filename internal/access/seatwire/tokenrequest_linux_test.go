@@ -10,7 +10,7 @@ import (
 )
 
 // One forged error has most kernels believe that a path carries 552 bytes. The stranger then keeps the replica's room for fragments full.
-func TestWhatAStrangerTellsTheKernelOfAPathDoesNotSplitAHail(t *testing.T) {
+func TestWhatAStrangerTellsTheKernelOfAPathDoesNotSplitATokenRequest(t *testing.T) {
 	needs.RealClock(t)
 	ip, nft := needs.Program(t, "ip"), needs.Program(t, "nft")
 	needs.OwnNetwork(t)
@@ -27,14 +27,14 @@ func TestWhatAStrangerTellsTheKernelOfAPathDoesNotSplitAHail(t *testing.T) {
 	replica := must(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer replica.Close()
 	go func() {
-		hail := make([]byte, HailSize)
-		_, from, err := replica.ReadFrom(hail)
+		tokenRequest := make([]byte, TokenRequestSize)
+		_, from, err := replica.ReadFrom(tokenRequest)
 		if err == nil {
-			_, _ = replica.WriteTo(echo(hail), from)
+			_, _ = replica.WriteTo(echo(tokenRequest), from)
 		}
 	}()
-	_, _, answered := exchangeAmong(t.Context(), []string{replica.LocalAddr().String()}, make([]byte, HailSize), patientHails)
+	_, _, answered := exchangeAmong(t.Context(), []string{replica.LocalAddr().String()}, make([]byte, TokenRequestSize), patientTokenRequests)
 	if !answered {
-		t.Error("no hail arrived")
+		t.Error("no token request arrived")
 	}
 }

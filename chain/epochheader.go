@@ -6,23 +6,23 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// Annal says what a confirmed epoch was computed from. Each holds the hash of the one before, so a head that
+// EpochHeader says what a confirmed epoch was computed from. Each holds the hash of the one before, so a head that
 // names the newest vouches for them all. An epoch's end is the start of the next.
-type Annal struct {
+type EpochHeader struct {
 	Start  StateRoot
 	Inbox  Inbox
 	Before Hash // It is zero for the first epoch.
 }
 
 // Write encodes a in a fixed number of bytes.
-func (a Annal) Write(w *wire.Writer) {
+func (a EpochHeader) Write(w *wire.Writer) {
 	w.B32(a.Start)
 	a.Inbox.write(w)
 	w.B32(a.Before)
 }
 
-// Hash names the annal.
-func (a Annal) Hash() Hash {
+// Hash names the epoch header.
+func (a EpochHeader) Hash() Hash {
 	const version = 1
 	w := wire.Writer{version}
 	a.Write(&w)
@@ -32,7 +32,7 @@ func (a Annal) Hash() Hash {
 // Conclusion is what a block says of an epoch that it confirms, beyond the Confirmation. Only a
 // ledger that prunes its epochs makes these. They let an archive answer for an epoch from one block.
 type Conclusion struct {
-	Annal
+	EpochHeader
 	OpenedAt, ClosedAt  uint64
 	Withdrawals, Claims uint32
 }
@@ -44,19 +44,19 @@ const (
 
 // Write encodes c in a fixed number of bytes.
 func (c Conclusion) Write(w *wire.Writer) {
-	c.Annal.Write(w)
+	c.EpochHeader.Write(w)
 	w.U64(c.OpenedAt)
 	w.U64(c.ClosedAt)
 	w.U32(c.Withdrawals)
 	w.U32(c.Claims)
 }
 
-// ReadAnnal reads what Annal.Write wrote.
-func ReadAnnal(r *wire.Reader) Annal { return Annal{r.B32(), readInbox(r), r.B32()} }
+// ReadEpochHeader reads what EpochHeader.Write wrote.
+func ReadEpochHeader(r *wire.Reader) EpochHeader { return EpochHeader{r.B32(), readInbox(r), r.B32()} }
 
 // ReadConclusion reads what Conclusion.Write wrote.
 func ReadConclusion(r *wire.Reader) Conclusion {
-	return Conclusion{ReadAnnal(r), r.U64(), r.U64(), r.U32(), r.U32()}
+	return Conclusion{ReadEpochHeader(r), r.U64(), r.U64(), r.U32(), r.U32()}
 }
 
 func (o *Outcome) writeConclusions(w *wire.Writer) {

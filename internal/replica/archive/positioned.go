@@ -12,40 +12,40 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
-// Marked is a block, or a snapshot of the ledger after one, with its mark: as an archive keeps it and as replicas send it to each other.
-type Marked struct {
-	Mark
+// Positioned is a block, or a snapshot of the ledger after one, with its log position: as an archive keeps it and as replicas send it to each other.
+type Positioned struct {
+	LogPosition
 	Encoded []byte
 }
 
-// Mark is a block's height, and its place in the consensus log.
-type Mark struct {
+// LogPosition is a block's height, and its place in the consensus log.
+type LogPosition struct {
 	Height uint64
 	consensus.Position
 }
 
-const markSize = 3 * 8
+const logPositionSize = 3 * 8
 
-func (m Mark) write(w *wire.Writer) {
+func (m LogPosition) write(w *wire.Writer) {
 	w.U64(m.Height)
 	w.U64(m.Term)
 	w.U64(m.Index)
 }
 
-// Encode is the mark, and then the rest.
-func (m Marked) Encode() []byte {
-	w := make(wire.Writer, 0, markSize+len(m.Encoded))
+// Encode is the log position, and then the rest.
+func (m Positioned) Encode() []byte {
+	w := make(wire.Writer, 0, logPositionSize+len(m.Encoded))
 	m.write(&w)
 	return append(w, m.Encoded...)
 }
 
-// DecodeMarked is the inverse of Encode. The result shares data's bytes.
-func DecodeMarked(data []byte) (Marked, error) {
-	if len(data) < markSize {
-		return Marked{}, wire.ErrMalformed
+// DecodePositioned is the inverse of Encode. The result shares data's bytes.
+func DecodePositioned(data []byte) (Positioned, error) {
+	if len(data) < logPositionSize {
+		return Positioned{}, wire.ErrMalformed
 	}
 	r := wire.NewReader(data)
-	return Marked{Mark{r.U64(), consensus.Position{Term: r.U64(), Index: r.U64()}}, data[markSize:]}, nil
+	return Positioned{LogPosition{r.U64(), consensus.Position{Term: r.U64(), Index: r.U64()}}, data[logPositionSize:]}, nil
 }
 
 // Send writes the floor, and then a frame for each block of a range that can be read, the newest first.
@@ -68,13 +68,13 @@ func (a *Archive) Send(ctx context.Context, to io.Writer, want Range) error {
 }
 
 // Receive reads what Send wrote, and returns as a [Peer] does.
-func Receive(from io.Reader, want Range, take func(Marked) error) error {
+func Receive(from io.Reader, want Range, take func(Positioned) error) error {
 	var floor uint64
 	if err := binary.Read(from, binary.LittleEndian, &floor); err != nil {
 		return fmt.Errorf("reading the peer's floor: %w", err)
 	}
 	for {
-		data, err := frame.Read(from, nil, markSize+maxBlock)
+		data, err := frame.Read(from, nil, logPositionSize+maxBlock)
 		switch {
 		case errors.Is(err, io.EOF) && want.First < floor:
 			return Pruned{Floor: floor}
@@ -85,7 +85,7 @@ func Receive(from io.Reader, want Range, take func(Marked) error) error {
 		case len(data) == 0:
 			return errWithheld
 		}
-		r, err := DecodeMarked(data)
+		r, err := DecodePositioned(data)
 		if err == nil {
 			err = take(r)
 		}

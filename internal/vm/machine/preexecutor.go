@@ -10,9 +10,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
-// Scout is the first pass over an epoch. It writes no effects, only logs from which many cores
+// PreExecutor is the first pass over an epoch. It writes no effects, only logs from which many cores
 // can each interpret a part. Nothing that it says is trusted: see Log.
-type Scout struct {
+type PreExecutor struct {
 	cpu    *CPU
 	memory *Overlay
 	native *native // It is nil until Translate succeeds.
@@ -24,10 +24,10 @@ type Scout struct {
 	copied   int  // So many of the messages are in the flat memory.
 }
 
-// NewScout starts in a state whose pc is that of the next step. Await returns the
+// NewPreExecutor starts in a state whose pc is that of the next step. Await returns the
 // inbox once it has n messages or is closed. The caller must call Close.
-func NewScout(code *Code, start *State, await func(n int) []merkle.Hash) *Scout {
-	s := &Scout{cpu: NewCPU(code), memory: NewOverlay(start), await: await}
+func NewPreExecutor(code *Code, start *State, await func(n int) []merkle.Hash) *PreExecutor {
+	s := &PreExecutor{cpu: NewCPU(code), memory: NewOverlay(start), await: await}
 	s.cpu.setRegisters(&start.registers)
 	s.cpu.bus = s
 	return s
@@ -44,20 +44,20 @@ func LearnFromCrash(report []byte) bool {
 }
 
 // Close frees what Translate mapped.
-func (s *Scout) Close() {
+func (s *PreExecutor) Close() {
 	if s.native != nil {
 		s.native.close()
 	}
 }
 
 // resume moves s to another point, perhaps of another epoch, with the memory that it has.
-func (s *Scout) resume(from *trace.Registers, inbox []merkle.Hash, open bool) {
+func (s *PreExecutor) resume(from *trace.Registers, inbox []merkle.Hash, open bool) {
 	s.cpu.setRegisters(from)
 	s.cpu.halted, s.messages, s.stops = false, inbox, open
 }
 
 // Run executes some steps, or up to the halt, and overwrites a log with what they did.
-func (s *Scout) Run(log *Log, steps uint64) {
+func (s *PreExecutor) Run(log *Log, steps uint64) {
 	c := s.cpu
 	s.log, log.Accesses, c.steps = log, log.Accesses[:0], 0
 	if s.native == nil {
@@ -74,7 +74,7 @@ func (s *Scout) Run(log *Log, steps uint64) {
 	log.End, log.Steps = c.registers(), c.steps
 }
 
-func (s *Scout) load(word trace.Word) uint64 {
+func (s *PreExecutor) load(word trace.Word) uint64 {
 	a := Access{Step: uint32(s.cpu.steps), Word: word}
 	if word.IsMemory() {
 		a.Value = s.memory.load(word)
@@ -88,7 +88,7 @@ func (s *Scout) load(word trace.Word) uint64 {
 	return a.Value
 }
 
-func (s *Scout) store(word trace.Word, value uint64) {
+func (s *PreExecutor) store(word trace.Word, value uint64) {
 	s.memory.store(word, value)
 	s.log.Accesses = append(s.log.Accesses, Access{uint32(s.cpu.steps), word | Stored, value})
 }

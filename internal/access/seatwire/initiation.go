@@ -25,63 +25,63 @@ type Purpose uint8
 const (
 	Play  Purpose = iota // It carries heads, questions and answers.
 	Fetch                // It carries downloads.
-	// Inquire asks how an epoch was decided. It proves nothing, and is never admitted; see ruling.go.
+	// Inquire asks how an epoch was decided. It proves nothing, and is never admitted; see epochresult.go.
 	Inquire
 	// Inform hands over a certificate that replaces a key. It is never admitted either; see inform.go.
 	Inform
 	purposes
 )
 
-// A knock is a connection's first packet. It holds a version, a purpose, the key of the seat's owner,
-// a process, a ticket and a badge (badge.go), then the first message of Noise's KK handshake, and last a MAC of all that,
+// An initiation is a connection's first packet. It holds a version, a purpose, the key of the seat's owner,
+// a process, a ticket and an admission token (admissiontoken.go), then the first message of Noise's KK handshake, and last a MAC of all that,
 // under a key that only its playing key and this replica can work out. So a stranger costs the
 // replica one hash, and no connection is ever half made: one reply ends the handshake.
 //
-// A ticket is a number that the replica chooses, and is good once. That makes a knock
+// A ticket is a number that the replica chooses, and is good once. That makes an initiation
 // useless once it has been judged, without trusting anyone's clock. A caller whose ticket
 // or MAC is wrong gets a notice, which holds the right ticket and the replica's certificate.
 // So a seat needs to know only the authority, and can follow a replica that has a new key.
 //
-// Whoever holds a path can draw a knock for any ticket that he names in a notice. But only the two ends can work out
-// the next ticket, so of all the knocks that he keeps for one replica and purpose, at most one is ever good.
+// Whoever holds a path can draw an initiation for any ticket that he names in a notice. But only the two ends can work out
+// the next ticket, so of all the initiations that he keeps for one replica and purpose, at most one is ever good.
 const (
 	version = 10
 
-	// BadgeOffset is where in a knock the kernel finds its badge.
-	BadgeOffset                    = 1 + 1 + 32 + 4 + 8
-	fieldsSize, noiseSize, macSize = BadgeOffset + len(Badge{}), 48, 16
-	// KnockSize is the length of a knock.
-	KnockSize = fieldsSize + noiseSize + macSize
+	// AdmissionTokenOffset is where in an initiation the kernel finds its admission token.
+	AdmissionTokenOffset           = 1 + 1 + 32 + 4 + 8
+	fieldsSize, noiseSize, macSize = AdmissionTokenOffset + len(AdmissionToken{}), 48, 16
+	// InitiationSize is the length of an initiation.
+	InitiationSize = fieldsSize + noiseSize + macSize
 )
 
-// knock is the fields at the start of a knock.
-type knock struct {
-	purpose Purpose
-	seat    chain.Key // This is the owner's.
-	process uint32    // See Guest.
-	ticket  uint64
-	badge   Badge // Only the kernel reads it, unless it is a request for a lobby.
+// initiation is the fields at the start of an initiation.
+type initiation struct {
+	purpose        Purpose
+	seat           chain.Key // This is the owner's.
+	process        uint32    // See Guest.
+	ticket         uint64
+	admissionToken AdmissionToken // Only the kernel reads it, unless it is a request for a lobby.
 }
 
-func (k knock) encode() []byte {
+func (k initiation) encode() []byte {
 	w := wire.Writer{version, byte(k.purpose)}
 	w.B32(k.seat)
 	w.U32(k.process)
 	w.U64(k.ticket)
-	w.Raw(k.badge[:])
+	w.Raw(k.admissionToken[:])
 	return w
 }
 
-// readKnock reads the knock that a packet begins with.
-func readKnock(packet []byte) (knock, bool) {
-	if len(packet) < KnockSize || packet[0] != version || Purpose(packet[1]) >= purposes {
-		return knock{}, false
+// readInitiation reads the initiation that a packet begins with.
+func readInitiation(packet []byte) (initiation, bool) {
+	if len(packet) < InitiationSize || packet[0] != version || Purpose(packet[1]) >= purposes {
+		return initiation{}, false
 	}
-	r := wire.NewReader(packet[1:BadgeOffset])
-	return knock{Purpose(r.U8()), r.B32(), r.U32(), r.U64(), Badge(packet[BadgeOffset:])}, true
+	r := wire.NewReader(packet[1:AdmissionTokenOffset])
+	return initiation{Purpose(r.U8()), r.B32(), r.U32(), r.U64(), AdmissionToken(packet[AdmissionTokenOffset:])}, true
 }
 
-// Refusal is why a replica turned a knock away. It is the first byte of the reply,
+// Refusal is why a replica turned an initiation away. It is the first byte of the reply,
 // which has a frame's header. Nothing vouches for it, so it is only ever a reason to call again.
 type Refusal uint8
 
@@ -91,7 +91,7 @@ const (
 	Unseated                  // The owner holds no seat, as far as this replica knows.
 	Unproved                  // The ticket or the MAC is wrong.
 	TooSoon                   // The seat has had a connection for this purpose within Timing.Redial.
-	Unreadable                // The packet is no knock of this version.
+	Unreadable                // The packet is no initiation of this version.
 	inquired                  // The packet was an inquiry, and the rest of the reply is its answer.
 	informed                  // The packet was to inform the replica. The reply does not say whether it was believed.
 )
@@ -108,13 +108,13 @@ func (r Refusal) Error() string {
 	return "the replica cannot read the first packet; does it run another release?"
 }
 
-// notice is the reply to a hail, or to a knock that is refused.
+// notice is the reply to a token request, or to an initiation that is refused.
 type notice struct {
 	refusal     Refusal
 	purpose     Purpose
-	ticket      uint64 // The next knock for that purpose should carry this.
-	salt        uint64 // Its badge should be made with this.
-	grant       uint64 // It says which lobby the process has, if any; see Badge.
+	ticket      uint64 // The next initiation for that purpose should carry this.
+	salt        uint64 // Its admission token should be made with this.
+	grant       uint64 // It says which lobby the process has, if any; see AdmissionToken.
 	certificate place.Certificate
 }
 
@@ -180,18 +180,18 @@ func (p *pair) mac(data []byte) []byte {
 	return h.Sum(nil)[:macSize]
 }
 
-// nextTicket is the ticket that follows one. A badge and a knock are MACs of inputs with other lengths, so neither can give it away.
+// nextTicket is the ticket that follows one. An admission token and an initiation are MACs of inputs with other lengths, so neither can give it away.
 func (p *pair) nextTicket(spent uint64) uint64 {
 	return binary.LittleEndian.Uint64(p.mac(binary.LittleEndian.AppendUint64([]byte("ticket"), spent)))
 }
 
-// vouchesFor checks the MAC at the end of a knock.
+// vouchesFor checks the MAC at the end of an initiation.
 func (p *pair) vouchesFor(packet []byte) bool {
-	signed := packet[:KnockSize-macSize]
+	signed := packet[:InitiationSize-macSize]
 	return hmac.Equal(p.mac(signed), packet[len(signed):])
 }
 
-func (p *pair) handshake(calling bool, k knock) *noise.HandshakeState {
+func (p *pair) handshake(calling bool, k initiation) *noise.HandshakeState {
 	h, _ := noise.NewHandshakeState(noise.Config{ // It fails only on a bad pre-shared key, and there is none.
 		CipherSuite: noise.NewCipherSuite(&curve{pair: p}, noise.CipherAESGCM, noise.HashSHA256),
 		Pattern:     noise.HandshakeKK, Initiator: calling, Prologue: slices.Concat(p.chain[:], k.encode()),
