@@ -1241,7 +1241,7 @@ var File_watcher_proto protoreflect.FileDescriptor
 const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
-	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
+	"kestrel.v1\x1a\x13ledger_common.proto\x1a\x11ledger_feed.proto\"\x16\n" +
 	"\x14WatcherStatusRequest\"\xe6\x05\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
@@ -1423,7 +1423,8 @@ func file_watcher_proto_init() {
 	if File_watcher_proto != nil {
 		return
 	}
-	file_ledger_proto_init()
+	file_ledger_common_proto_init()
+	file_ledger_feed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -9,7 +9,7 @@ import type { Client, Saved, SendOptions } from './client.js';
 import { pause, type CallOptions } from './failover.js';
 import { agreedVerdict, DISAGREE, NoVerdict } from './feed.js';
 import { followPages, type FollowOptions } from './follow.js';
-import type { Constants, FeedResponse, VerdictResponse } from './gen/ledger_pb.js';
+import type { Constants, FeedResponse, VerdictResponse } from './schema.js';
 import { CallReportSchema, Watcher, type CallReport, type ReadResponse, type TryResponse } from './gen/watcher_pb.js';
 import { explainUndone } from './history.js';
 import { roomPrice } from './kernel.js';

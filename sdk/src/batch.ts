@@ -4,7 +4,7 @@ import { create } from '@bufbuild/protobuf';
 import { Code, ConnectError } from '@connectrpc/connect';
 
 import { Pruned } from './failover.js';
-import { SubmitResponseSchema, type SubmitResponse } from './gen/ledger_pb.js';
+import { SubmitResponseSchema, type SubmitResponse } from './schema.js';
 
 /** The most moves in one `submitBatch`, and the most references in one lookup. */
 export const MAX_BATCH = 256;

@@ -10,7 +10,7 @@ import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, withoutPassword, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf, shareFloor } from './feed.js';
-import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
+import { Ledger, ReceiptSchema, Stage } from './schema.js';
 import type {
   FeedResponse,
   MessageID,
@@ -20,7 +20,7 @@ import type {
   VerdictResponse,
   Withdrawal,
   WithdrawalsResponse,
-} from './gen/ledger_pb.js';
+} from './schema.js';
 import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_pb.js';
 import { explainUndone, isRestoredBelow, UndoneError, undoneTo } from './history.js';

@@ -13,7 +13,7 @@ import {
   type Move,
   type StatusResponse,
   type VerdictResponse,
-} from './gen/ledger_pb.js';
+} from './schema.js';
 
 /** How many verdicts are asked for at once. */
 const AT_ONCE = 16;

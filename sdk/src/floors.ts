@@ -6,7 +6,7 @@
 
 import type { Client } from '@connectrpc/connect';
 
-import type { Ledger } from './gen/ledger_pb.js';
+import type { Ledger } from './schema.js';
 
 /** How long a replica's word on its floor is used. */
 const FLOOR_LASTS_MS = 10_000;

@@ -6,7 +6,7 @@ import { checkKeys } from './arguments.js';
 import type { Client } from './client.js';
 import { GatewayError, OtherChain, pause, Pruned, type CallOptions } from './failover.js';
 import { NoVerdict } from './feed.js';
-import type { FeedResponse } from './gen/ledger_pb.js';
+import type { FeedResponse } from './schema.js';
 import { UndoneError, UnplacedError } from './history.js';
 
 const PAUSE_MS = 500;

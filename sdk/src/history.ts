@@ -4,7 +4,7 @@ import { ConnectError } from '@connectrpc/connect';
 
 import type { Client } from './client.js';
 import { Pruned, type CallOptions } from './failover.js';
-import { UndoneSchema, UnplacedSchema, type Undone, type Unplaced } from './gen/ledger_pb.js';
+import { UndoneSchema, UnplacedSchema, type Undone, type Unplaced } from './schema.js';
 
 /** A restore has undone the block of a cursor. Take back what you had from the events after `backTo`, and go on from that. */
 export class UndoneError extends Error {

@@ -38,6 +38,6 @@ export {
   type ReceiptSubject,
 } from './receipt.js';
 
-export * from './gen/ledger_pb.js';
+export * from './schema.js';
 export * from './gen/provider_pb.js';
 export * from './gen/watcher_pb.js';

@@ -6,7 +6,7 @@
 import { MAX_BATCH } from './batch.js';
 import type { Client } from './client.js';
 import type { CallOptions } from './failover.js';
-import { Stage, type Move } from './gen/ledger_pb.js';
+import { Stage, type Move } from './schema.js';
 import { hashReference } from './move.js';
 
 /** A name's first try, and its replacements. */

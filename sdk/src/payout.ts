@@ -5,7 +5,7 @@ import { MAX_BATCH } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, rebidMs } from './bid.js';
 import type { Client } from './client.js';
 import { pause, Undecided, type CallOptions } from './failover.js';
-import type { Move as SavedMove, Receipt, StatusResponse } from './gen/ledger_pb.js';
+import type { Move as SavedMove, Receipt, StatusResponse } from './schema.js';
 import { undoneTo } from './history.js';
 import type { Signer } from './key.js';
 import { Order, parseTag, type Signed } from './move.js';
