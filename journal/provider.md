@@ -8,7 +8,7 @@ owed, and reads the public port, where blocks can be forged.
 **No book on disk.** The usual way would be a log of buys, synced before each is sent. It was not built, since it is not needed. The ledger sells an offer once, so a buy that is sent twice pays
 once, and every sale and payout is in a block. So each start downloads the recorded state and follows the blocks since, or since the oldest unpaid epoch opened. A saved state
 could be old or damaged, and would need the same check against the chain. The cost is time: a full epoch of the costliest calls and 400,000 withdrawals takes 11.3 s on one
-core of a fast machine (`go test ./internal/provider -run xxx -bench .`), and a start executes three at most. Offers last a minute, so if a start takes less than that, the offers made meanwhile can still be bought.
+core of a fast machine (`go test ./internal/watcher -run xxx -bench .`), and a start executes three at most. Offers last a minute, so if a start takes less than that, the offers made meanwhile can still be bought.
 
 **Naming a block's hash is not enough by itself.** The ledger checks that hash, but it helps only if all that the provider believed leads up to it. A true header can come with
 a false outcome, and a true chain with a false root for the state to start from, or a first block that skips some messages. So each outcome is checked against its header,

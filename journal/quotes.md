@@ -32,7 +32,7 @@ The load sends in the first four fifths of each block's time, so its median wait
   replica whose key that was, and a forged answer would have had it cover a poor account with a rich one's balance.
 - **The fee rises to a limit.** The first design divided it by the share of the capital that is left. That passes a wallet's limit of 1% with a tenth of the money unspent, and draining 95% still costs only
   about $3,000 a million. With the square of the share that is out, from 0.1% to 1%, a provider sells its last dollar, and draining a million costs $4,441 at one sale a block and $6,169 at a hundred
-  (`go test ./internal/provider -run SmallPurse -v`). That is a price, and no defence: whoever pays it shuts that provider for an epoch.
+  (`go test ./internal/watcher/market -run SmallPurse -v`). That is a price, and no defence: whoever pays it shuts that provider for an epoch.
 - **The ledger sums up what a provider is owed,** since the price depends on it and a provider remembers nothing. `max_exposure` went: the balance is the limit.
 - **Going first must not take a slot from a higher bid.** The pool counts the bids ahead of each quoted withdrawal, and applies it first only if it would win whatever became of them. Calls that wait
   for steps count too, although they take no slot. So those that are not sure of one still bid with the others, or parked calls would have shut the market for free.

@@ -30,14 +30,14 @@ func imports(t *testing.T, name string) map[string][]string {
 }
 
 // folders lists those of internal/, each of which may import only those before it.
-var folders = []string{"sys", "rules", "vm", "access", "witness", "ui", "replica", "validator", "provider", "setup", "lab"}
+var folders = []string{"sys", "rules", "vm", "access", "witness", "ui", "replica", "validator", "watcher", "setup", "lab"}
 
 // apart lists what a folder may not import although it comes earlier.
 var apart = map[string][]string{
 	"rules":     {"internal/sys"},
 	"replica":   {"internal/vm/machine", "internal/vm/history"}, // it checks hashes, and never executes an epoch
 	"validator": {"internal/replica"},
-	"provider":  {"internal/replica", "internal/validator"},
+	"watcher":   {"internal/replica", "internal/validator"},
 }
 
 func within(name, folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }
@@ -83,6 +83,17 @@ func TestEachPartOfAReplicaIsBuiltOnlyFromThoseAfterIt(t *testing.T) {
 		for _, path := range paths {
 			if within(path, "internal/replica") && rank(path) < rank(importer) {
 				t.Errorf("%s imports %s", importer, path)
+			}
+		}
+	}
+}
+
+// A provider's prices and the guesses about raw guests stay apart from each other, and from the watcher's sockets and disks.
+func TestThePartsOfAWatcherAreBuiltFromNoOtherButTheTracer(t *testing.T) {
+	for _, part := range []string{"internal/watcher/market", "internal/watcher/rawguest", "internal/watcher/tracer"} {
+		for _, path := range imports(t, part)[part] {
+			if within(path, "internal/watcher") && path != "internal/watcher/tracer" || within(path, "internal/sys") || path == "client" {
+				t.Errorf("%s imports %s", part, path)
 			}
 		}
 	}

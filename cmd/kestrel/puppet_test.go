@@ -26,9 +26,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/appbuild"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/watcher/market"
 )
 
 // In these tests users call applications that take, pay, store and fail at random, while nodes fail.
@@ -300,7 +300,7 @@ func (s *show) amend(flags string) {
 func (s *show) approveAmendment() {
 	now, err := s.client.Status(s.ctx)
 	must(s.t, err)
-	constants := strings.Join(provider.ConstantsToApprove(s.status.Constants.Chain(), now.Constants.Chain()), `", "`)
+	constants := strings.Join(market.ConstantsToApprove(s.status.Constants.Chain(), now.Constants.Chain()), `", "`)
 	for _, d := range s.chain.Providers {
 		s.restart(d, fmt.Sprintf(`approved_guests = [%s]\napproved_constants = ["%s"]\n`, s.run("jq .terms.guest a.json"), constants))
 	}

@@ -19,9 +19,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/watcher"
 )
 
 // Newcomer is a watcher or a validator that joins a running chain.
@@ -133,7 +133,7 @@ func (n Newcomer) reachMost(ctx context.Context, replicas []*api.ReplicaAddresse
 }
 
 func (w *writer) joinAsWatcher(node Listing, n Newcomer, replicas []*api.ReplicaAddresses) {
-	config := provider.WatcherConfig{Listen: n.Listen, Watching: provider.Watching{Genesis: GenesisDir, DataDir: DataDir}}
+	config := watcher.Config{Listen: n.Listen, Watching: watcher.Watching{Genesis: GenesisDir, DataDir: DataDir}}
 	for _, i := range rand.Perm(len(replicas)) { // which spreads the load
 		if replicas[i].Api != "" {
 			config.Replicas = append(config.Replicas, replicas[i].Api)

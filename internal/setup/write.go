@@ -20,7 +20,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
@@ -30,6 +29,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/watcher"
 	"github.com/kestrel-bridge/kestrel/internal/witness"
 )
 
@@ -126,10 +126,10 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 		w.writeValidator(i, d)
 	}
 	for i, d := range w.daemons.Watchers {
-		w.writeDaemon(d, provider.WatcherConfig{Listen: listenAddr(d.API), Watching: w.watching(i, d), WalletConfig: w.wallet()})
+		w.writeDaemon(d, watcher.Config{Listen: listenAddr(d.API), Watching: w.watching(i, d), WalletConfig: w.wallet()})
 	}
 	for i, d := range w.daemons.Providers {
-		w.writeDaemon(d, provider.Config{Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d), ApprovedGuests: l.ApprovedGuests, ApprovedConstants: l.ApprovedConstants})
+		w.writeDaemon(d, watcher.ProviderConfig{Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d), ApprovedGuests: l.ApprovedGuests, ApprovedConstants: l.ApprovedConstants})
 	}
 	for file, secret := range l.Secrets {
 		w.note(client.WriteKey(filepath.Join(dir, file), secret))
@@ -328,8 +328,8 @@ func (w *writer) writeValidator(i int, d Listing) {
 }
 
 // watching is the settings of the i'th watcher or provider.
-func (w *writer) watching(i int, d Listing) provider.Watching {
-	config := provider.Watching{Genesis: w.copyGenesis(d), DataDir: DataDir, CA: w.ca(), Public: w.public()}
+func (w *writer) watching(i int, d Listing) watcher.Watching {
+	config := watcher.Watching{Genesis: w.copyGenesis(d), DataDir: DataDir, CA: w.ca(), Public: w.public()}
 	for _, r := range w.replicasFrom(i) {
 		config.Replicas = append(config.Replicas, r.dialled(w.route(d, r, r.API)))
 	}

@@ -14,11 +14,11 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/watcher"
 )
 
 // simNode is a daemon on a simulated host. Only one goroutine at a time may start, stop or harm it.
@@ -75,19 +75,19 @@ func (n *simNode) run(ctx context.Context, machine env.Env, data string, log *sl
 		}
 		return v.Run(ctx)
 	case "watcher":
-		c, err := settings[provider.WatcherConfig](n)
+		c, err := settings[watcher.Config](n)
 		if err != nil {
 			return err
 		}
 		c.Env, c.DataDir = machine, simDataDir
-		return provider.Watch(ctx, c, log)
+		return watcher.Run(ctx, c, log)
 	default:
-		c, err := settings[provider.Config](n)
+		c, err := settings[watcher.ProviderConfig](n)
 		if err != nil {
 			return err
 		}
 		c.Env, c.DataDir, c.FlatFee, c.FeeBps, c.DryFeeBps = machine, simDataDir, 5, 10, 100
-		return provider.Run(ctx, c, log)
+		return watcher.RunProvider(ctx, c, log)
 	}
 }
 

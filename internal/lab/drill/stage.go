@@ -23,9 +23,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/proxy"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
+	"github.com/kestrel-bridge/kestrel/internal/watcher/market"
 )
 
 // stage is everything that a scenario is played with.
@@ -195,7 +195,7 @@ func (s *stage) layOut(g gate) error {
 	// This address stands for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
 	for _, a := range s.Amends {
-		layout.ApprovedConstants = append(layout.ApprovedConstants, provider.ConstantsToApprove(s.Chain, a.Constants)...)
+		layout.ApprovedConstants = append(layout.ApprovedConstants, market.ConstantsToApprove(s.Chain, a.Constants)...)
 		if a.ELF != nil {
 			layout.ApprovedGuests = append(layout.ApprovedGuests, a.Hash)
 		}

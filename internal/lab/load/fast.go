@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/watcher/market"
 )
 
 // backgroundSale is the amount of a withdrawal in the background that is for sale.
@@ -29,7 +29,7 @@ func (a *author) nextIsFast() bool {
 // sellable reports whether the usual fees would leave something of an amount.
 func (a *author) sellable(amount uint64) bool {
 	const risingRate = 3 // cents by which a wallet's tip may pass the plan's
-	return amount > provider.DefaultFees.Of(amount, 1)+a.limits.MoveFee+a.Tip+risingRate
+	return amount > market.DefaultFees.Of(amount, 1)+a.limits.MoveFee+a.Tip+risingRate
 }
 
 // castCheats gives the script's overdrafts to accounts that do nothing else, as long as
