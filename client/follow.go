@@ -79,8 +79,11 @@ func (f *follower) run(ctx context.Context) error {
 		case over(ctx):
 			<-ctx.Done()
 			return ctx.Err()
+		case errors.Is(err, errSilent):
+			c.leave(v, err)
+		default:
+			c.failedAt(v, err)
 		}
-		c.leave(v, err)
 		if refusal := f.refusing.note(c, v, err); refusal != nil {
 			return refusal
 		}

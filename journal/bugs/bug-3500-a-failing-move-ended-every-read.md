@@ -15,4 +15,4 @@ The failing move can bring the client round to a silent replica each time, so a 
 
 The client's test of a paused replica and a killed leader, whose orders last 3 s, failed once with the mend: an order expired, on three cores that also ran the linter and other tests. It then passed four times of four with the mend, in 4.9 to 7.1 s, and four of four without, in 4.8 to 7.2 s.
 
-**Not done.** The Go client also ends a replica's calls when one fails. That was not tried there, and its times for a leader's death were measured as it is.
+The Go client had the same design. That is [bug 3700](bug-3700-go-ended-every-read-too.md), which also explains the test that failed.

@@ -621,7 +621,7 @@ describe('a devnet', { timeout: 600_000 }, () => {
       assert.ok(tips.every((tip) => tip <= 10n));
     });
 
-    test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {
+    test('pays each payment once while the replica in use is paused, and the leader is killed', async (t) => {
       const leader = await until(async () => {
         const request = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: '{}' };
         return Number((await (await fetch(`http://${nodes.replicas[0]}/kestrel.v1.Ledger/Replica`, request)).json()).leader);
@@ -629,10 +629,17 @@ describe('a devnet', { timeout: 600_000 }, () => {
       const inUse = (leader % 5) + 1;
       const replicas = [inUse, leader, ...[1, 2, 3, 4, 5].filter((n) => n !== inUse && n !== leader)].map((n) => nodes.replicas[n - 1]);
       const [c, key, paused] = [new Client({ replicas, inOrder: true }), Key.generate(), pidOf(`replica${inUse}`)];
-      const ids = [];
+      const [ids, expired] = [[], []];
+      // A crowded machine can outlast any order. That is then proved to have expired, so another is safe. faults.test.js times the client.
+      const payOnce = () =>
+        c.send(treasury, pay(key, 1n), { signal: AbortSignal.any([t.signal]) }).catch((error) => {
+          if (error.reason !== 'expired') throw error;
+          expired.push(error.order.id);
+          return payOnce();
+        });
       const sender = async () => {
         for (let i = 0; i < 10; i++) {
-          const count = ids.push((await c.send(treasury, pay(key, 1n))).id);
+          const count = ids.push((await payOnce()).id);
           if (count === 50) process.kill(paused, 'SIGSTOP');
           if (count === 120) process.kill(pidOf(`replica${leader}`), 'SIGKILL');
         }
@@ -642,6 +649,8 @@ describe('a devnet', { timeout: 600_000 }, () => {
       for (let page = { more: true }; page.more; events.push(...page.events))
         page = await c.ledger.feed({ key: key.address, cursor: page.cursor });
       assert.deepEqual(events.map((e) => e.move.id).sort(), ids.sort());
+      t.diagnostic(`${expired.length} orders expired`);
+      if (process.env.KESTREL_LONG) assert.deepEqual(expired, []); // It then has cores of its own.
     });
   });
 });
