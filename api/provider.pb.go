@@ -156,7 +156,7 @@ func (x *QuoteResponse) GetHeight() uint64 {
 }
 
 // Quote goes into a withdrawal as it is. Check its signature first, since a withdrawal
-// with a forged quote is refused whole. docs/api.md gives the bytes.
+// with a forged quote is refused whole. docs/api/signing.md gives the bytes.
 type Quote struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Provider string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`

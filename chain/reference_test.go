@@ -20,7 +20,7 @@ func named(m chain.Move) chain.Envelope {
 	return e.Sign(secret)
 }
 
-// The vectors are those of docs/api.md, and were made with sha256sum.
+// The vectors are those of docs/api/signing.md, and were made with sha256sum.
 func TestAReferenceIsHashedAsTheAPISays(t *testing.T) {
 	sender := chain.Key(bytes.Repeat([]byte{'k'}, 32))
 	for name, want := range map[string]string{"row-17": "79584fade574cd4c468c4e7236f05813", "\u00e9": "1cc7aaf2b58e6963cef3a7760580f255"} {

@@ -2,7 +2,7 @@
 
 **The problem.** Four ways of paying twice, or more than was shown, were left after [references](references.md): bugs [726](bugs/bug-726-a-forger-dates-a-retry-far-ahead.md), [820](bugs/bug-820-a-shorter-memory-paid-a-retry.md),
 and the rest of [606](bugs/bug-606-results-unseen-and-fees-unshown.md) and [723](bugs/bug-723-a-replacement-outlived-what-it-replaced.md). They have one cause. The client decided from an answer that signing was safe, and the signature did not say so.
-It stayed good though the answer was forged, or had since become false. Now the move carries what was relied on, and the ledger checks it. The rules are in [the API](../docs/api.md#conditions).
+It stayed good though the answer was forged, or had since become false. Now the move carries what was relied on, and the ledger checks it. The rules are in [the API](../docs/api/pay-once.md#conditions).
 
 ## The options
 

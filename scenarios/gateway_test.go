@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-// One host sends 1,000 withdrawals a second as docs/api.md advises: in batches, from an exempt address.
+// One host sends 1,000 withdrawals a second as docs/api/batches.md advises: in batches, from an exempt address.
 // It is not parallel, since the flood would starve the other drills.
 func TestABusyCallerIsServedInTimeBesideAFloodOfBothPorts(t *testing.T) {
 	needs.Time(t)

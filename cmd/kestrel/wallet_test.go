@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,13 +61,27 @@ func TestAPageIsPaidByHand(t *testing.T) {
 	term.run("kestrel balance --json", fmt.Sprintf(`"ledger":%d`, treasury))
 }
 
-// TestTheAPIsExamples runs the shell blocks of docs/api.md, and compares what
+// TestTheAPIsExamples runs the shell blocks of docs/api/, and compares what
 // they print with the blocks after them, all but the numbers.
 func TestTheAPIsExamples(t *testing.T) {
 	needs.Program(t, "curl")
 	needs.Program(t, "jq")
-	page, err := os.ReadFile("../../docs/api.md")
+	// These come first, since the game must still be on, and since they show a feed and a provider's book from their start.
+	first := []string{"curl.md", "withdraw.md", "withdraw-fast.md", "feed.md", "restore.md", "bids.md", "pay-once.md"}
+	names := slices.Clone(first)
+	files, err := os.ReadDir("../../docs/api")
 	must(t, err)
+	for _, file := range files {
+		if !slices.Contains(first, file.Name()) {
+			names = append(names, file.Name())
+		}
+	}
+	var page []byte
+	for _, name := range names {
+		text, err := os.ReadFile("../../docs/api/" + name)
+		must(t, err)
+		page = append(page, text...)
+	}
 	var script, want string
 	for _, example := range regexp.MustCompile("(?s)```sh\n(.*?)```\n```json\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
 		script, want = script+example[1], want+example[2]

@@ -11,4 +11,4 @@
 **What it cost.** The minutes have one more field, which an earlier release drops.
 
 **What it cannot do.** A home that the last member cannot reach, as in another container, keeps its trace. So does one whose command had ended before the last one's party began. That payment is then refused, and the error names the file to delete.
-This is the rule for traces, and no wrong answer. That home cannot know whether its own caller heard, so its next command may be a retry, and to pay would be the guess of [bug 108](bug-108-a-caller-that-leaves-no-trace.md). [The guide](../../docs/api.md#paying-once) says so.
+This is the rule for traces, and no wrong answer. That home cannot know whether its own caller heard, so its next command may be a retry, and to pay would be the guess of [bug 108](bug-108-a-caller-that-leaves-no-trace.md). [The guide](../../docs/api/pay-once.md) says so.

@@ -58,7 +58,7 @@ class Episode(Spells):
 
 
 class Reader:
-    """Books a feed as docs/api.md says. It keeps a page's `resume` or `cursor`, or those of its last event."""
+    """Books a feed as docs/api/feed.md says. It keeps a page's `resume` or `cursor`, or those of its last event."""
 
     def __init__(self, users, key, method, of, field, sleeps):
         self.u, self.key, self.method, self.of, self.field, self.sleeps = users, key, method, of, field, sleeps

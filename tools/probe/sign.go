@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/btcutil/bech32"
 )
 
-// This file follows "Signing without Go" in docs/api.md. It ignores the errors
+// This file follows docs/api/signing.md. It ignores the errors
 // of its decoders, since the ledger refuses whatever they would have spoilt.
 
 // These are the first bytes of the moves.

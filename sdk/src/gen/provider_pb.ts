@@ -85,7 +85,7 @@ export const QuoteResponseSchema: GenMessage<QuoteResponse> = /*@__PURE__*/
 
 /**
  * Quote goes into a withdrawal as it is. Check its signature first, since a withdrawal
- * with a forged quote is refused whole. docs/api.md gives the bytes.
+ * with a forged quote is refused whole. docs/api/signing.md gives the bytes.
  *
  * @generated from message kestrel.v1.Quote
  */
