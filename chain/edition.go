@@ -66,6 +66,8 @@ const (
 	Witnesses
 	// Recalls has validators call again at once, so that replicas need wait only briefly after a restart or a burst of losses.
 	Recalls
+	// Appendices lets a block settle and pay the epoch that it closes.
+	Appendices
 
 	features
 )
@@ -94,6 +96,7 @@ var firstEdition = [features]uint64{
 
 	Applications: KernelRules,
 	Votes:        5,
+	Appendices:   5,
 	Recalls:      5,
 	Witnesses:    5,
 	SignedFees:   5,

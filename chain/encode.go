@@ -115,6 +115,8 @@ func readFields(r *wire.Reader, kind Kind) Move {
 		return readTally(r)
 	case KindSettlement:
 		return Settlement{r.U64(), r.B32()}
+	case KindAppendix:
+		return Appendix{}
 	case KindOutage:
 		return Outage{r.B32()}
 	case KindResume:

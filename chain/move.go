@@ -62,12 +62,13 @@ const (
 	KindOutage
 	KindResume
 	KindRelist
+	KindAppendix
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
 	"roll", "agreement", "amend", "piece", "hold", "deploy", "room", "tally", "settlement",
-	"outage", "resume", "relist",
+	"outage", "resume", "relist", "appendix",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -77,7 +78,7 @@ func (k Kind) Game() bool { return k >= KindClaim && !k.Fuelled() }
 
 // Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
 func (k Kind) Leaders() bool {
-	return k == KindRoll || k == KindAgreement || k == KindHold || k == KindTally || k == KindSettlement || k.Witnessing()
+	return k == KindRoll || k == KindAgreement || k == KindHold || k == KindTally || k == KindSettlement || k == KindAppendix || k.Witnessing()
 }
 
 // Amending reports whether moves of this kind announce terms, or supply their image. A block holds at most one.

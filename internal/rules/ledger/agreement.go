@@ -24,8 +24,15 @@ func (d *Draft) Lead(m chain.Move) chain.Reason {
 }
 
 func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
+	if used.appendix {
+		if reason := checkAppended(v, used, move); reason != chain.OK {
+			return nil, reason
+		}
+	}
 	if v.Played().Voting() {
 		switch m := move.(type) {
+		case chain.Appendix:
+			return checkAppendix(v)
 		case chain.Tally:
 			return checkTally(v, used, m)
 		case chain.Settlement:

@@ -97,7 +97,8 @@ type usage struct {
 	roll     chain.Roll      // It is zero if the block has none.
 	agreed   *int            // the claim that the block's agreement is for; no entry may follow that
 	voters   []chain.Account // the seats that have voted
-	settled  bool            // It has a settlement, which only pages and settlements may follow.
+	settled  bool            // It has a settlement, which only pages, settlements and an appendix may follow.
+	appendix bool            // It has one. The two fields above are then about what follows that.
 
 	witnessing chain.Move // its outage, resume or relist, or nil
 }
@@ -109,6 +110,11 @@ func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	}
 	if used.agreed != nil || used.settled && e.Move.Kind() != chain.KindPayPage {
 		return nil, chain.Busy
+	}
+	if used.appendix {
+		if reason := checkAppended(v, used, e.Move); reason != chain.OK {
+			return nil, reason
+		}
 	}
 	if e.Move.Kind().Amending() {
 		return checkAmending(v, used, e.Move)
@@ -166,7 +172,7 @@ func checkGameMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	case chain.Prove:
 		return checkProof(v, m)
 	case chain.PayPage:
-		return checkPayout(v, m)
+		return checkPayout(v, used, m)
 	}
 	return nil, chain.Malformed
 }

@@ -21,6 +21,8 @@ type Draft struct {
 	recorded uint64 // for the header
 	noTick   bool   // See WithholdTick.
 	unpaid   bool   // A closed epoch was unpaid when the block began.
+	counts   bool   // See NextTickCounts.
+	tick     bool   // It is set by advance.
 }
 
 // Draft starts the next block, at the leader's time in Unix milliseconds.
@@ -28,7 +30,7 @@ func (l *Ledger) Draft(timeMillis int64) *Draft {
 	open := l.open()
 	d := &Draft{l: l, height: l.head.Height + 1, time: timeMillis, before: l.counters, recorded: l.RecordedEpoch()}
 	d.outcome = chain.Outcome{Epoch: open.Number, FirstMessage: open.Messages, FirstWithdrawal: open.Withdrawals}
-	d.unpaid = l.PaidEpoch()+1 < open.Number
+	d.unpaid, d.counts = l.PaidEpoch()+1 < open.Number, l.NextTickCounts()
 	d.remember(open.Number)
 	d.countNotice()
 	for _, g := range l.games {
@@ -92,19 +94,18 @@ func (d *Draft) BuildAndUndo() *chain.Block {
 	return b
 }
 
-// endBlock ends the block: debts may be paid, the clock ticks, claims may win, seats may be vacated,
+// advance follows the block's entries, but for those of an appendix: debts may be paid, the clock ticks, claims may win, seats may be vacated,
 // stipends are paid, unbonded money is returned, a state may be recorded, an epoch may close.
-func (d *Draft) endBlock() *chain.Block {
-	l, out := d.l, &d.outcome
-	tick := !d.noTick && !d.LaneFull()
+func (d *Draft) advance() {
+	l, tick := d.l, !d.noTick && !d.LaneFull()
+	d.tick = tick
 	d.settleDebts()
 	d.endGames(tick)
 	if tick {
 		l.sinceClose++
 	}
-	// The leader listens to the seats only while something is unpaid, so any other tick says nothing of them.
 	var heard uint64
-	if tick && d.unpaid {
+	if tick && d.counts {
 		heard = 1
 	}
 	d.chargeSeats(tick)
@@ -118,20 +119,32 @@ func (d *Draft) endBlock() *chain.Block {
 	d.keepPace()
 	d.noteFee()
 	d.noteFormerFee()
+}
+
+func (d *Draft) endBlock() *chain.Block {
+	l, out := d.l, &d.outcome
+	if !d.used.appendix {
+		d.advance()
+	} else if d.downloadsAreOver() {
+		l.keeping = 0
+	}
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
 	out.Standing, out.Progress, out.Amended = l.Standing(), l.Progress(), l.Amended()
-
-	parent := chain.Hash(l.id)
-	if l.head.Height > 0 {
-		parent = l.head.Hash()
-	}
 	l.head = chain.Header{
 		Height: d.height, Time: d.time,
-		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded, Tick: tick,
+		Parent: l.parent(), Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded, Tick: d.tick,
 	}
 	l.recent.end(l.head)
 	d.noteIncarnation()
 	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}
+}
+
+// parent is what the next block's header names.
+func (l *Ledger) parent() chain.Hash {
+	if l.head.Height == 0 {
+		return chain.Hash(l.id)
+	}
+	return l.head.Hash()
 }
 
 func (d *Draft) onUndo(f func()) { d.undo = append(d.undo, f) }

@@ -162,6 +162,13 @@ func (w *world) tell(b *chain.Block) {
 			e.claims, e.spans = append(e.claims, m.Epoch), append(e.spans, m.Span)
 		}
 	}
+	if c := o.Closed; c != nil {
+		if c.Messages != open.Messages || c.Withdrawals != open.Withdrawals {
+			w.t.Fatalf("the close is %+v, and the blocks tell %+v", c, open)
+		}
+		open.ClosedAt, open.Start, open.Inbox = b.Height, c.Start, c.Inbox
+		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1, Contract: w.genesis.Program.Contract}})
+	}
 	for _, c := range o.Confirmations() {
 		e, game := epoch(c.Epoch), c.Epoch
 		if c.Epoch > 1 && w.TermsOf(c.Epoch-1).Constants.Pipelined() {
@@ -176,7 +183,7 @@ func (w *world) tell(b *chain.Block) {
 				e.serial = uint32(serial)
 			}
 		}
-		if next := epoch(c.Epoch + 1); next.ClosedAt > 0 {
+		if next := epoch(c.Epoch + 1); next.ClosedAt > 0 && next.ClosedAt < b.Height { // A close in this block says that itself.
 			next.Start = c.End
 		}
 		e.accounts = chain.Account(w.Accounts())
@@ -205,12 +212,5 @@ func (w *world) tell(b *chain.Block) {
 		if e.PagesLeft = uint32(len(e.unpaid)); e.ConfirmedAt > 0 && e.PagesLeft == 0 && (i == 0 || w.epochs[i-1].PaidAt > 0) {
 			e.PaidAt = cmp.Or(e.PaidAt, b.Height)
 		}
-	}
-	if c := o.Closed; c != nil {
-		if c.Messages != open.Messages || c.Withdrawals != open.Withdrawals {
-			w.t.Fatalf("the close is %+v, and the blocks tell %+v", c, open)
-		}
-		open.ClosedAt, open.Start, open.Inbox = b.Height, c.Start, c.Inbox
-		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1, Contract: w.genesis.Program.Contract}})
 	}
 }

@@ -97,3 +97,6 @@ func (l *Ledger) checkBonds() error {
 	}
 	return nil
 }
+
+// UseLane counts so many more game moves against the block.
+func (d *Draft) UseLane(moves uint64) { d.used.laneMoves += moves }

@@ -110,6 +110,21 @@ func (l *Ledger) Apply(b *chain.Block) error {
 
 // Execute is Apply for a block that came without its outcome. It returns the whole block.
 func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, error) {
+	d, err := l.redraft(h, entries)
+	if err != nil {
+		return nil, err
+	}
+	ours := d.endBlock()
+	if ours.Header != h {
+		d.rollBack()
+		return nil, fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", h.Height, h.Hash(), ours.Height, ours.Hash())
+	}
+	d.keep()
+	return ours, nil
+}
+
+// redraft begins a draft with the entries of a block that has been built. After an error the ledger is as it was.
+func (l *Ledger) redraft(h chain.Header, entries []chain.Entry) (*Draft, error) {
 	d := l.Draft(h.Time)
 	d.Record(h.Recorded)
 	d.noTick = !h.Tick
@@ -120,13 +135,7 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, explain(e.Move, reason))
 		}
 	}
-	ours := d.endBlock()
-	if ours.Header != h {
-		d.rollBack()
-		return nil, fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", h.Height, h.Hash(), ours.Height, ours.Hash())
-	}
-	d.keep()
-	return ours, nil
+	return d, nil
 }
 
 // explain says which release a replica needs, if it is too old for a committed amendment.

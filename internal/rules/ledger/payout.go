@@ -108,7 +108,7 @@ func checkPage(v view, m chain.PayPage) chain.Reason {
 // checkPayout lets a page be paid whole or not at all. One that the escrow cannot cover becomes debts.
 // On an older edition it stays unpaid, but its first proof is not refused. Every replica then
 // knows why it is unpaid, and no validator is asked for it again in vain.
-func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
+func checkPayout(v view, used usage, m chain.PayPage) (effect, chain.Reason) {
 	if reason := checkPage(v, m); reason != chain.OK {
 		return nil, reason
 	}
@@ -130,6 +130,8 @@ func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 	}
 	switch {
 	case covers(v, m, sum):
+	case used.appendix: // This block has dealt with its debts, so the page waits for the next.
+		return nil, chain.Early
 	case v.KeepsDebts():
 		return func(d *Draft) {
 			d.owe(payouts, refunds)

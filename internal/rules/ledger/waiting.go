@@ -32,7 +32,7 @@ func (d *Draft) chargeSeats(tick bool) {
 	if !l.Played().Voting() {
 		return
 	}
-	counted, contested := tick && d.unpaid, l.Contested()
+	counted, contested := tick && d.counts, l.Contested()
 	spared := contested || counted && l.spared > 0
 	if contested {
 		l.spared = b.ShortGrace

@@ -15,6 +15,8 @@ type Votes struct {
 	Voters    []Voter         // There is one for each of the list's Seats.
 	// NextPages are those of the oldest pending epoch, unless a dispute or a restore keeps that from being settled.
 	NextPages []uint32
+	// TickCounts is the ledger's NextTickCounts.
+	TickCounts bool
 }
 
 // Voter says how far a seat has voted.
@@ -25,7 +27,7 @@ type Voter struct {
 }
 
 func votesOf(l *ledger.Ledger) *Votes {
-	v := &Votes{Chain: l.ID(), Confirmed: l.ConfirmedEpoch(), State: l.ConfirmedState()}
+	v := &Votes{Chain: l.ID(), Confirmed: l.ConfirmedEpoch(), State: l.ConfirmedState(), TickCounts: l.NextTickCounts()}
 	for number := v.Confirmed + 1; number < l.OpenEpoch(); number++ {
 		v.Pending = append(v.Pending, l.InputsOf(number))
 	}
@@ -117,6 +119,7 @@ func (l *List) writeVotes(w *wire.Writer) {
 	wire.WriteList(w, v.Pending, func(inputs chain.Hash, w *wire.Writer) { w.B32(inputs) })
 	wire.WriteList(w, v.Voters, func(s Voter, w *wire.Writer) { w.U64(s.Reach); w.Bool(s.Elector); w.B32(s.NextEnd) })
 	wire.WriteList(w, v.NextPages, func(page uint32, w *wire.Writer) { w.U32(page) })
+	w.Bool(v.TickCounts)
 }
 
 func (l *List) readVotes(r *wire.Reader) {
@@ -124,7 +127,7 @@ func (l *List) readVotes(r *wire.Reader) {
 		Chain: r.B32(), Confirmed: r.U64(), State: r.B32(),
 		Pending:   wire.ReadList(r, 32, func(r *wire.Reader) chain.Hash { return r.B32() }),
 		Voters:    wire.ReadList(r, 8+1+32, func(r *wire.Reader) Voter { return Voter{r.U64(), r.Bool(), r.B32()} }),
-		NextPages: wire.ReadList(r, 4, (*wire.Reader).U32),
+		NextPages: wire.ReadList(r, 4, (*wire.Reader).U32), TickCounts: r.Bool(),
 	}
 	if len(l.Votes.Voters) != len(l.Seats) {
 		r.Fail()

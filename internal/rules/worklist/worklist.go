@@ -85,5 +85,7 @@ func Of(l *ledger.Ledger) *List {
 	return list
 }
 
-// Idle reports whether nothing is disputed or unpaid. A tick then counts for nothing.
-func (l *List) Idle() bool { return len(l.Games)+len(l.Payouts) == 0 }
+// Idle reports whether nothing is disputed or unpaid, or was until the block's appendix. A tick then counts for nothing.
+func (l *List) Idle() bool {
+	return len(l.Games)+len(l.Payouts) == 0 && (l.Votes == nil || !l.Votes.TickCounts)
+}
