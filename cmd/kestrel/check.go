@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/check"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
@@ -23,13 +24,18 @@ type checkCmd struct {
 }
 
 func (c *checkCmd) Run(ctx context.Context) error {
-	r, err := record.Load(c.Dir)
+	read := record.Scan
+	if c.Dump {
+		read = record.Load
+	}
+	r, err := read(c.Dir)
 	if err != nil {
 		return err
 	}
 	if c.Dump {
 		return r.Dump(os.Stdout)
 	}
+	debug.SetGCPercent(check.GCPercent)
 	r.ReferenceBlocks = c.ReferenceBlocks
 	report, err := check.Record(ctx, r)
 	if err != nil {

@@ -34,6 +34,7 @@ type loadCmd struct {
 	For       time.Duration `env:"-" placeholder:"TIME" help:"Send per-s requests a second for so long, whatever the epochs do."`
 	StepsPerS float64       `placeholder:"RATE" help:"With for, the steps a second that calls are to execute."`
 	CallsPerS float64       `placeholder:"RATE" help:"With for, more calls a second, each with call-fuel."`
+	MovesPerS float64       `placeholder:"RATE" help:"With for, more moves a second: transfers, withdrawals, deposits and calls, with hot accounts."`
 }
 
 func (c *loadCmd) Run(ctx context.Context) error {
@@ -43,7 +44,9 @@ func (c *loadCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.For > 0 {
-		c.Plan.Phases, c.Plan.PerS = []load.Phase{{For: chain.Duration(c.For), PerS: c.Plan.PerS, StepsPerS: c.StepsPerS, CallsPerS: c.CallsPerS}}, 0
+		c.Plan.Phases, c.Plan.PerS = []load.Phase{{For: chain.Duration(c.For), PerS: c.Plan.PerS, StepsPerS: c.StepsPerS, CallsPerS: c.CallsPerS, MovesPerS: c.MovesPerS}}, 0
+	} else if c.MovesPerS != 0 {
+		return errors.New("--moves-per-s needs --for")
 	}
 	if c.Plan.Images, err = load.ReadApps(c.Plan.Apps, "."); err != nil {
 		return err
@@ -96,6 +99,9 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if c.Plan.PerS > 0 || c.Plan.Crowded() || c.Plan.Batched() {
 		fmt.Printf("%.2f%% of the valid requests were saved, at %.0f a second\n", 100*p.SavedShare, p.SavedPerS)
 		fmt.Printf("%d had a connection of their own, and %d left over 100 ms late\n", p.Connected, p.Late)
+	}
+	if c.MovesPerS > 0 {
+		fmt.Printf("In the worst minute %.0f moves a second were saved, and the p99 was %d ms; %d were shed\n", p.MovesSavedPerS, p.MoveSaveP99MS, p.MovesShed)
 	}
 	fmt.Printf("%d requests saved and %d refused; all settled by block %d\nJudge the run with: kestrel check %s\n", p.Saved, p.Refused, p.Height, c.Record)
 	return nil

@@ -7,32 +7,34 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// bank is Kestrel's balances: those of the genesis, and those that have changed.
+// bank is Kestrel's balances.
 type bank struct {
-	start   []uint64
-	changed map[chain.Account]uint64
-	calls   []callEffect // of every call to an application
-	called  int          // how many of those it has had
+	founded []uint64                 // of the genesis's accounts
+	later   map[chain.Account]uint64 // of all others
+	calls   []callEffect             // of every call to an application
+	called  int                      // how many of those it has had
 	// rawCalls says that calls also has those to a raw guest, since the run's guest is meant to be faulty.
 	rawCalls bool
 }
 
 func (c *checker) newBank() *bank {
-	return &bank{start: c.Genesis.Balances(), changed: map[chain.Account]uint64{}, calls: c.calls, rawCalls: c.Note.FaultyGuest}
+	return &bank{founded: c.Genesis.Balances(), later: map[chain.Account]uint64{}, calls: c.calls, rawCalls: c.Note.FaultyGuest}
 }
 
 func (b *bank) balance(a chain.Account) uint64 {
-	if balance, ok := b.changed[a]; ok {
-		return balance
+	if int(a) < len(b.founded) {
+		return b.founded[a]
 	}
-	return b.first(a)
+	return b.later[a]
 }
 
-func (b *bank) first(a chain.Account) uint64 {
-	if int(a) >= len(b.start) {
-		return 0
+// add changes a balance modulo 2^64.
+func (b *bank) add(a chain.Account, change uint64) {
+	if int(a) < len(b.founded) {
+		b.founded[a] += change
+	} else {
+		b.later[a] += change
 	}
-	return b.start[a]
 }
 
 // handle does what docs/machine.md says of a message, and returns its status.
@@ -52,10 +54,10 @@ func (b *bank) handle(m chain.Message) uint32 {
 		return abi.Overflow
 	}
 	if debits {
-		b.changed[m.From] = b.balance(m.From) - m.Amount
+		b.add(m.From, -m.Amount)
 	}
 	if credits {
-		b.changed[m.To] = b.balance(m.To) + m.Amount
+		b.add(m.To, m.Amount)
 	}
 	return abi.Accepted
 }
@@ -64,7 +66,7 @@ func (b *bank) handle(m chain.Message) uint32 {
 func (b *bank) call() uint32 {
 	effect := b.calls[b.called]
 	for a, change := range effect.moved {
-		b.changed[a] = b.balance(a) + change
+		b.add(a, change)
 	}
 	b.called++
 	return effect.status
@@ -96,11 +98,11 @@ type settlements map[uint64][]settlement
 func (c *checker) audit() settlements {
 	bank, all := c.newBank(), settlements{}
 	var owed, gap, confirmed uint64
-	for _, balance := range bank.start {
+	for _, balance := range bank.founded {
 		owed += balance
 	}
 	accounts := len(c.Genesis.Accounts)
-	for _, b := range c.blocks {
+	for b := range c.wholeBlocks() {
 		o, signed, openings := &b.Outcome, withdrawalsIn(b), c.openingsIn(b, &accounts)
 		for _, m := range o.Messages {
 			switch status := bank.handle(m); {

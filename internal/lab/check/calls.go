@@ -38,7 +38,7 @@ func (c *checker) watchCalls(ctx context.Context, epochs []*epoch) ([]callEffect
 		return nil, nil
 	}
 	w := &callWatcher{checker: c, bank: c.newBank(), holdings: map[uint32]uint64{}}
-	state, _, err := machine.Genesis(c.Genesis.Guest, w.bank.start)
+	state, _, err := machine.Genesis(c.Genesis.Guest, w.bank.founded)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (c *checker) watchCalls(ctx context.Context, epochs []*epoch) ([]callEffect
 }
 
 func (w *callWatcher) watchEpoch(ctx context.Context, e *epoch) error {
-	for _, m := range e.messages {
+	for m := range e.messages {
 		if m.Type() == abi.Block {
 			w.accounts = m.From
 		}
@@ -148,13 +148,13 @@ func (c *checker) measureCalls() (f Calls) {
 	}
 	var first, last *chain.Block
 	for _, b := range c.blocks {
+		if slices.ContainsFunc(b.Outcome.Messages, func(m chain.Message) bool { return m.Type() == abi.Call }) {
+			if last = b; first == nil {
+				first = c.block(max(b.Height-1, 1))
+			}
+		}
 		for _, e := range b.Entries {
-			switch move := e.Move.(type) {
-			case chain.Call:
-				if last = b; first == nil {
-					first = c.block(max(b.Height-1, 1))
-				}
-			case chain.Prove:
+			if move, ok := e.Move.(chain.Prove); ok {
 				step := move.Node.Start - move.Node.Start/trace.FrameLeaves
 				if slices.ContainsFunc(failed[move.Node.Epoch%serialUnit], func(call callEffect) bool { return call.first <= step && step < call.end }) {
 					f.FailedCallProofs++

@@ -25,10 +25,12 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
@@ -43,7 +45,8 @@ type checker struct {
 	constants chain.Constants // of the genesis; see terms for any that can be amended
 	terms     enactments
 	id        chain.ID
-	blocks    []*chain.Block // one unbroken chain, from height 1
+	blocks    []*chain.Block                               // the outlines of one unbroken chain, from height 1
+	stored    map[*chain.Block]record.Stored[*chain.Block] // the whole of each
 	calls     []callEffect
 	honest    map[chain.Key]bool
 	absent    heights             // no honest move was owed in these
@@ -54,11 +57,26 @@ type checker struct {
 	excused   int                 // as in Report; only the goroutine that called Record changes it
 	unjudged  int                 // likewise
 	findings
+
+	withdrawers  func() map[chain.Key]bool
+	shortAnswers []opened // that were escrow_short, which can be judged only once the calls are known
+	unreadable   atomic.Pointer[error]
 }
+
+// readError says why some part of the record could not be read, or is nil.
+func (c *checker) readError() error {
+	if err := c.unreadable.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// GCPercent suits a process that checks a large record, whose heap has few pointers.
+const GCPercent = 25
 
 // Dir judges the record in a directory.
 func Dir(ctx context.Context, dir string) (*Report, error) {
-	r, err := record.Load(dir)
+	r, err := record.Scan(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -67,42 +85,45 @@ func Dir(ctx context.Context, dir string) (*Report, error) {
 
 // Record judges r. A broken promise is in the report, and is not an error.
 func Record(ctx context.Context, r *record.Record) (*Report, error) {
-	if len(r.Blocks) == 0 || r.Blocks[0].Height != 1 {
-		return nil, ErrNoBlocks
-	}
 	c := &checker{Record: r, constants: r.Genesis.Constants, id: r.Genesis.ID(), honest: map[chain.Key]bool{}}
 	for _, key := range r.Note.Honest {
 		c.honest[key] = true
 	}
-	c.linkBlocks()
+	if err := c.linkBlocks(); err != nil {
+		return nil, err
+	}
 	c.terms = c.listTerms()
 	c.absent, c.returns = c.listAbsences()
 	c.backlogs = c.listBacklogs(func(height uint64) uint64 { return c.playedAt(height).AbsenceBudget })
 	c.checkTicking()
-	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
+	c.keys, c.withdrawers = sync.OnceValue(c.listKeys), sync.OnceValue(c.listWithdrawers)
 	c.checkRolls()
 	served := c.checkReplicas()
 	epochs := c.splitEpochs()
-	var err error
-	if c.calls, err = c.watchCalls(ctx, epochs); err != nil {
-		return nil, err
-	}
 
 	var (
 		wg       sync.WaitGroup
 		played   replayed
+		settled  settlements
 		truths   []truth
 		truthErr error
 	)
 	wg.Go(func() { played = c.replay(newModel(c.Genesis, c.honest)) })
-	wg.Go(func() { truths, truthErr = c.execute(ctx, epochs) })
-	settled := c.audit()
+	wg.Go(func() {
+		if c.calls, truthErr = c.watchCalls(ctx, epochs); truthErr == nil {
+			wg.Go(func() { settled = c.audit() })
+			truths, truthErr = c.execute(ctx, epochs)
+		}
+	})
 	applied := c.indexMoves()
 	traffic := c.checkSubmissions(applied)
-	c.checkReads(applied, settled)
 	wg.Wait()
-	if truthErr != nil {
-		return nil, truthErr
+	if err := cmp.Or(c.readError(), truthErr); err != nil {
+		return nil, err
+	}
+	c.checkReads(applied, settled)
+	for i := range c.shortAnswers {
+		c.checkEscrowShort(&c.shortAnswers[i])
 	}
 
 	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused, Continuity: played.Continuity, Calls: c.measureCalls(), Debts: c.measureDebts()}
@@ -133,11 +154,11 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 	if epochs[len(epochs)-1].terms.Constants.CloseBlocks > 0 {
 		report.addUp()
 	}
-	report.WatcherReads = c.checkWatchers()
+	report.WatcherReads = c.checkWatchers(epochs)
 	report.Excused, report.Unjudged = c.excused, c.unjudged
 	report.Violations = c.violations()
 	report.OK = len(report.Violations) == 0 && report.Unjudged == 0
-	return report, nil
+	return report, c.readError()
 }
 
 func (c *checker) height() uint64 { return uint64(len(c.blocks)) }

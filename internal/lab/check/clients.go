@@ -1,9 +1,7 @@
 package check
 
 import (
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -15,7 +13,7 @@ type opened struct {
 	*record.Submission
 	fault chain.Reason // what is wrong with the envelope itself, if anything
 	ids   []chain.MoveID
-	whole chain.Hash // the digest of a user's move with its tip and its price, which its id leaves out
+	form  form
 	host  string
 	named *chain.Entry // the move, if it has a reference
 	saw   []uint64     // the blocks that its conditions and its quotes name
@@ -27,35 +25,56 @@ type opened struct {
 	tip, cost uint64
 }
 
-// open checks every signature of a client, on all cores.
-func (c *checker) open(client *record.Client) []opened {
-	all := make([]opened, len(client.Submissions))
-	var wg sync.WaitGroup
-	workers := runtime.GOMAXPROCS(0)
-	for w := range workers {
-		wg.Go(func() {
-			for i := w; i < len(all); i += workers {
-				all[i] = c.openOne(client, &client.Submissions[i])
-			}
-		})
+// kept is a copy that does not hold on to the submissions beside it.
+func (s *opened) kept() opened {
+	copied := *s
+	copied.Submission = new(*s.Submission)
+	return copied
+}
+
+// sheaf is some of a client's submissions.
+type sheaf struct {
+	client *record.Client
+	stored record.Stored[[]record.Submission]
+	faults []chain.Reason // of their envelopes, once the signatures have been checked
+}
+
+func (c *checker) listSheaves() (all []*sheaf) {
+	for _, client := range c.Clients {
+		for _, stored := range client.AllSubmissions() {
+			all = append(all, &sheaf{client: client, stored: stored})
+		}
 	}
-	wg.Wait()
 	return all
 }
 
-func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
-	e, fault := chain.Open(s.Envelope, c.id)
-	if fault != chain.OK {
-		e, _ = chain.DecodeEnvelope(s.Envelope) // empty, if it cannot even be read
+// open reads a sheaf. The first time, it checks every signature.
+func (c *checker) open(sh *sheaf) []opened {
+	submissions := fetch(c, sh.stored)
+	if sh.faults == nil {
+		envelopes := make([][]byte, len(submissions))
+		for i, s := range submissions {
+			envelopes[i] = s.Envelope
+		}
+		for _, fault := range chain.OpenEach(envelopes, c.id) {
+			sh.faults = append(sh.faults, fault)
+		}
 	}
+	all := make([]opened, len(submissions))
+	for i := range all {
+		all[i] = c.openOne(sh.client, &submissions[i], sh.faults[i])
+	}
+	return all
+}
+
+func (c *checker) openOne(client *record.Client, s *record.Submission, fault chain.Reason) opened {
+	e, _ := chain.DecodeEnvelope(s.Envelope) // empty, if it cannot even be read
 	o := opened{Submission: s, fault: fault, host: client.Host, sender: e.Sender, tip: e.Tip}
 	for _, entry := range e.Entries() {
 		o.ids = append(o.ids, entry.ID(c.id))
-		if !entry.Move.Kind().Game() {
-			o.whole = chain.BodyDigest([]chain.Entry{entry})
-		}
+		o.form = formOf(entry)
 		if !entry.Reference.IsZero() {
-			o.named = &entry
+			o.named = new(entry)
 		}
 		o.saw = append(o.saw, blocksSeen(entry)...)
 		w, ok := entry.Move.(chain.Withdraw)
@@ -64,20 +83,23 @@ func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
 	return o
 }
 
-// fate is all that the submissions say of one move.
+// fate is all that the submissions say of an applied move.
 type fate struct {
-	signed []chain.Hash // the whole of it, in each form that came with a valid signature
-	// open says that some attempt was not refused, so it may have been applied.
-	open    bool
-	refusal *opened // one that was
-	reason  chain.Reason
-	// expired is a submission that was answered so. However many attempts it took,
-	// that says that no copy was or will be applied, and its sender may then pay anew.
-	expired *opened
+	submitted  bool
+	signed     bool // It came with a valid signature,
+	signedForm bool // and in the form that was applied.
+	open       bool // Some attempt was not refused, so it may have been applied.
 
-	// The first of each, if it is a user's withdrawal.
-	request
-	saved time.Time
+	// If it is a user's withdrawal, these are when it was first sent and first acknowledged, in Unix nanoseconds, and by which of traffic.hosts.
+	host        uint16
+	sent, saved int64
+}
+
+// refusal is an answer that turned an applied move away.
+type refusal struct {
+	replica string
+	at      time.Time
+	reason  chain.Reason
 }
 
 // request is when a withdrawal was sent, and by whose clock.
@@ -93,130 +115,142 @@ type traffic struct {
 	saving   map[uint64][]time.Duration    // from request to acknowledgement, by epoch
 	requests map[uint64]map[uint32]request // by epoch, and by the withdrawal's number
 	bidding  map[uint64][]uint64           // the blocks that withdrawals with tips waited, by epoch
+
+	hosts    []string
+	refusals map[chain.MoveID]refusal
+	// However many attempts it took, this answer says that no copy was or will be applied, and its sender may then pay anew.
+	expiries  map[chain.MoveID]refusal
+	fastExits map[chain.MoveID]*record.FastExit
 }
 
 // checkSubmissions holds each answer against the blocks, and then each applied
-// move against the answers.
-func (c *checker) checkSubmissions(applied map[chain.MoveID]movePosition) traffic {
+// move against the answers. It completes the timelines.
+func (c *checker) checkSubmissions(applied *moveIndex) traffic {
 	t := traffic{
 		refused: map[string]int{}, saving: map[uint64][]time.Duration{},
 		requests: map[uint64]map[uint32]request{}, bidding: map[uint64][]uint64{},
+		refusals: map[chain.MoveID]refusal{}, expiries: map[chain.MoveID]refusal{}, fastExits: map[chain.MoveID]*record.FastExit{},
 	}
-	var all []*opened
-	fates := map[chain.MoveID]*fate{}
-	given, paid := map[record.Given]bool{}, c.indexPayments()
+	given := map[record.Given]bool{}
 	for _, client := range c.Clients {
 		for _, g := range client.Given {
 			given[g] = true
 		}
-		submissions := c.open(client)
-		for i := range submissions {
-			s := &submissions[i]
-			all = append(all, s)
-			c.checkEnvelopeAnswer(s)
-			if s.Refusal != chain.OK {
-				t.refused[s.Refusal.String()]++
-			}
-			for _, r := range s.Receipts {
-				c.checkReceipt(s, r, applied)
-				if s.named != nil {
-					c.checkNamedReceipt(s, r, paid)
-				}
-				if r.Reason != chain.OK {
-					t.refused[r.Reason.String()]++
-				}
-			}
-			for move, id := range s.ids {
-				if fates[id] == nil {
-					fates[id] = new(fate)
-				}
-				fates[id].add(s, move)
-			}
-		}
-	}
-	c.checkPoolRefusals(all)
-	for _, client := range c.Clients {
 		for i, exit := range client.FastExits {
-			if f := fates[exit.ID]; f != nil {
-				f.fast = &client.FastExits[i]
-			}
+			t.fastExits[exit.ID] = &client.FastExits[i]
+		}
+		t.hosts = append(t.hosts, client.Host)
+	}
+	sheaves, pool, seen := c.listSheaves(), new(poolRefusals), hostSightings{}
+	for some := range ahead(sheaves, c.open) {
+		for i := range some {
+			c.checkSubmission(&t, &some[i], applied)
+			pool.add(&some[i])
+			seen.addAnswer(&some[i])
 		}
 	}
-	for _, b := range c.blocks {
-		for _, e := range b.Entries {
-			id := e.ID(c.id)
-			if kind := e.Move.Kind(); !kind.Game() || !kind.Leaders() && !c.earlyPage(b, e) && !given[record.GivenBy(e.Sender, e.Move)] {
-				c.checkFate(b.Height, e, fates[id])
+	c.timelines = c.gatherTimelines(seen)
+	c.checkPoolRefusals(pool, sheaves)
+	for b := range c.namedBlocks(false) {
+		for i, e := range b.Entries {
+			m := applied.find(b.ids[i])
+			if m == nil { // The block could not be read before.
+				continue
 			}
-			c.time(&t, e, fates[id], applied[id])
+			if kind := e.Move.Kind(); !kind.Game() || !kind.Leaders() && !c.earlyPage(b.Block, e) && !given[record.GivenBy(e.Sender, e.Move)] {
+				c.checkFate(&t, b.Height, e, b.ids[i], m.fate)
+			}
+			c.time(&t, e, b.ids[i], m)
 		}
 	}
 	return t
 }
 
-// time adds an applied move to the figures, if it is a user's withdrawal.
-func (c *checker) time(t *traffic, e chain.Entry, f *fate, at movePosition) {
-	if f == nil || f.sent.IsZero() {
-		return
+func (c *checker) checkSubmission(t *traffic, s *opened, applied *moveIndex) {
+	c.checkEnvelopeAnswer(s)
+	if s.Refusal != chain.OK {
+		t.refused[s.Refusal.String()]++
 	}
-	if t.requests[at.epoch] == nil {
-		t.requests[at.epoch] = map[uint32]request{}
+	for _, r := range s.Receipts {
+		c.checkReceipt(s, r, applied)
+		if s.named != nil {
+			c.checkNamedReceipt(s, r, applied.paid)
+		}
+		if r.Reason != chain.OK {
+			t.refused[r.Reason.String()]++
+		}
 	}
-	t.requests[at.epoch][at.number] = f.request
-	if !f.saved.IsZero() {
-		t.saving[at.epoch] = append(t.saving[at.epoch], f.saved.Sub(f.sent))
-	}
-	if e.Tip > 0 {
-		t.bidding[at.epoch] = append(t.bidding[at.epoch], c.blocksWaited(f.sent, at.height))
+	for move, id := range s.ids {
+		if m := applied.find(id); m != nil {
+			t.addFate(m, s, move)
+		}
 	}
 }
 
-// add takes in a submission whose move'th move this is.
-func (f *fate) add(s *opened, move int) {
-	if s.fault != chain.OK {
+// time adds an applied move to the figures, if it is a user's withdrawal.
+func (c *checker) time(t *traffic, e chain.Entry, id chain.MoveID, m *appliedMove) {
+	if m.sent == 0 {
+		return
+	}
+	if t.requests[m.epoch] == nil {
+		t.requests[m.epoch] = map[uint32]request{}
+	}
+	sent := time.Unix(0, m.sent)
+	t.requests[m.epoch][m.number] = request{sent, t.hosts[m.host], t.fastExits[id]}
+	if m.saved != 0 {
+		t.saving[m.epoch] = append(t.saving[m.epoch], time.Duration(m.saved-m.sent))
+	}
+	if e.Tip > 0 {
+		t.bidding[m.epoch] = append(t.bidding[m.epoch], c.blocksWaited(sent, m.height))
+	}
+}
+
+// addFate takes in a submission whose move'th move is m.
+func (t *traffic) addFate(m *appliedMove, s *opened, move int) {
+	if m.submitted = true; s.fault != chain.OK {
 		return
 	}
 	receipt := chain.Receipt{Reason: s.Refusal}
 	if move < len(s.Receipts) {
 		receipt = s.Receipts[move]
 	}
-	if !slices.Contains(f.signed, s.whole) {
-		f.signed = append(f.signed, s.whole)
-	}
+	m.signed, m.signedForm = true, m.signedForm || s.form == m.form
+	answer := refusal{s.Replica, s.Answered, receipt.Reason}
 	if receipt.Reason == chain.Expired {
-		f.expired = s
+		t.expiries[s.ids[move]] = answer
 	}
 	// A replica that has forwarded a move to two leaders names its block, but cannot say whose copy that holds.
 	forwardedTwice := receipt.Reason == chain.Duplicate && receipt.Saved() && receipt.ID == s.ids[move]
 	if receipt.Reason == chain.OK || forwardedTwice || s.Attempts != 1 {
-		f.open = true
-	} else {
-		f.refusal, f.reason = s, receipt.Reason
+		m.open = true
+		delete(t.refusals, s.ids[move])
+	} else if !m.open {
+		t.refusals[s.ids[move]] = answer
 	}
-	if s.timed && (f.sent.IsZero() || s.Sent.Before(f.sent)) {
-		f.request = request{sent: s.Sent, host: s.host}
+	if s.timed && (m.sent == 0 || s.Sent.UnixNano() < m.sent) {
+		m.sent, m.host = s.Sent.UnixNano(), uint16(slices.Index(t.hosts, s.host))
 	}
-	if s.timed && receipt.Saved() && (f.saved.IsZero() || s.Answered.Before(f.saved)) {
-		f.saved = s.Answered
+	if s.timed && receipt.Saved() && (m.saved == 0 || s.Answered.UnixNano() < m.saved) {
+		m.saved = s.Answered.UnixNano()
 	}
 }
 
-func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
+func (c *checker) checkFate(t *traffic, height uint64, e chain.Entry, id chain.MoveID, f fate) {
 	kind := e.Move.Kind()
-	switch {
-	case f == nil && c.Note.Complete && !c.honest[e.Sender] && !amends(kind): // The model checks the council's signatures.
-		c.report(Unsigned, height, "%s %s from %s was applied, but nobody sent it", kind, e.ID(c.id), e.Sender)
-	case f == nil, c.honest[e.Sender]:
-	case len(f.signed) == 0:
-		c.report(Unsigned, height, "%s %s from %s was applied, but was only ever sent wrongly signed", kind, e.ID(c.id), e.Sender)
-	case c.Note.Complete && !kind.Game() && !slices.Contains(f.signed, chain.BodyDigest([]chain.Entry{e})):
-		c.report(Unsigned, height, "%s %s from %s was applied with a tip or a price that its sender never signed", kind, e.ID(c.id), e.Sender)
-	case f.expired != nil && !kind.Game():
-		c.report(RefusalApplied, height, "%s %s was applied, but replica %s answered expired at %s",
-			kind, e.ID(c.id), f.expired.Replica, clock(f.expired.Answered))
-	case !f.open && (c.Note.Complete || !f.sent.IsZero()): // or else an unrecorded client may have sent it too
+	switch expiry, expired := t.expiries[id]; {
+	case !f.submitted && c.Note.Complete && !c.honest[e.Sender] && !amends(kind): // The model checks the council's signatures.
+		c.report(Unsigned, height, "%s %s from %s was applied, but nobody sent it", kind, id, e.Sender)
+	case !f.submitted, c.honest[e.Sender]:
+	case !f.signed:
+		c.report(Unsigned, height, "%s %s from %s was applied, but was only ever sent wrongly signed", kind, id, e.Sender)
+	case c.Note.Complete && !kind.Game() && !f.signedForm:
+		c.report(Unsigned, height, "%s %s from %s was applied with a tip or a price that its sender never signed", kind, id, e.Sender)
+	case expired && !kind.Game():
+		c.report(RefusalApplied, height, "%s %s was applied, but replica %s answered expired at %s", kind, id, expiry.replica, clock(expiry.at))
+	case !f.open && (c.Note.Complete || f.sent != 0): // or else an unrecorded client may have sent it too
+		last := t.refusals[id]
 		c.report(RefusalApplied, height, "%s %s was applied, but every attempt was refused; replica %s answered %s at %s",
-			kind, e.ID(c.id), f.refusal.Replica, f.reason.String(), clock(f.refusal.Answered))
+			kind, id, last.replica, last.reason.String(), clock(last.at))
 	}
 }
 
@@ -244,7 +278,7 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 	case chain.FeeRaised:
 		c.checkFeeRaised(s)
 	case chain.EscrowShort:
-		c.checkEscrowShort(s)
+		c.shortAnswers = append(c.shortAnswers, s.kept())
 	case chain.BadSignature, chain.WrongChain:
 		c.report(WrongRefusal, 0, "replica %s refused the well-signed move %s as %s", s.Replica, s.ids[0], answer.String())
 	default:
@@ -256,16 +290,16 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 }
 
 // checkReceipt holds an acknowledgement to the block that it names.
-func (c *checker) checkReceipt(s *opened, r chain.Receipt, applied map[chain.MoveID]movePosition) {
+func (c *checker) checkReceipt(s *opened, r chain.Receipt, applied *moveIndex) {
 	if r.Reason != chain.OK && !r.Saved() {
 		return
 	}
 	const acknowledged = "replica %s acknowledged move %s at %s, but "
-	switch at, ok := applied[r.ID]; {
+	switch at := applied.find(r.ID); {
 	case s.fault != chain.OK:
 		c.report(Unsigned, r.Height, acknowledged+"its envelope is %s", s.Replica, r.ID, clock(s.Answered), s.fault.String())
-	case !ok && c.setAside(r.Height):
-	case !ok:
+	case at == nil && c.setAside(r.Height):
+	case at == nil:
 		c.report(Lost, r.Height, acknowledged+"no block up to %d holds it", s.Replica, r.ID, clock(s.Answered), c.height())
 	case at.height != r.Height:
 		c.report(Lost, r.Height, acknowledged+"it is in block %d", s.Replica, r.ID, clock(s.Answered), at.height)

@@ -246,7 +246,7 @@ func TestEach1500PagesBeyondAFullEpochAddABlock(t *testing.T) {
 	c := emptyChain(4, record.Note{})
 	c.block(1).Outcome = chain.Outcome{FirstWithdrawal: 1 << 21, Closed: &chain.Close{Withdrawals: 1 << 21}}
 	c.block(2).Outcome.FirstWithdrawal = 1500 * abi.PageRecords
-	c.block(3).Outcome.FirstWithdrawal, c.block(3).Entries = 1500*abi.PageRecords, []chain.Entry{{Move: chain.Withdraw{}}}
+	c.block(3).Outcome.FirstWithdrawal, c.block(3).Outcome.Messages = 1500*abi.PageRecords, []chain.Message{{Kind: abi.Withdraw}}
 	c.block(4).Outcome = chain.Outcome{FirstWithdrawal: 1500*abi.PageRecords + 1, Payouts: make([]chain.Payout, 1)}
 	for i, want := range []uint64{0, 1, 2, 1} {
 		if got := c.furtherBlocks(uint64(i + 1)); got != want {

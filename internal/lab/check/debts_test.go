@@ -216,7 +216,7 @@ func TestTheAuditFindsPlantedErrorsInDebts(t *testing.T) {
 		if found := c.violations(); (len(found) > 0) != (planted.rule != "") || len(found) > 0 && found[0].Rule != planted.rule {
 			t.Errorf("%s: %v", name, found)
 		}
-		applied := map[chain.MoveID]movePosition{{}: {height: 1, epoch: 1, kind: chain.KindWithdraw}}
+		applied := &moveIndex{numbers: map[chain.MoveID]uint32{{}: 0}, moves: []appliedMove{{movePosition: movePosition{height: 1, epoch: 1, kind: chain.KindWithdraw}}}}
 		if w := c.withdrawalAt(1, chain.MoveID{}, applied, all); w.Settled > 0 || w.Paid || w.Owed != (record.Owed{Payee: key(bob), Amount: 150}) {
 			t.Errorf("%s: after block 1 a replica must say %+v", name, w)
 		}

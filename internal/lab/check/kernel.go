@@ -147,7 +147,7 @@ func (m *model) toKernel(e chain.Entry, from chain.Account) *breach {
 	case chain.KindDeploy:
 		m.numbers[chain.AppID(e.ID(m.id))] = uint32(len(m.numbers) + 1)
 	case chain.KindCall:
-		m.sent[from] = append(m.sent[from], sent{m.height, p.messages[len(p.messages)-1]})
+		m.noteSent(p.messages[len(p.messages)-1])
 	}
 	return nil
 }

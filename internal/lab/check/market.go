@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -21,10 +22,26 @@ type withdrawalID struct {
 	number uint32
 }
 
-// sent is a message, and the block that holds it. The model forgets none.
-type sent struct {
-	height uint64
-	chain.Message
+// sentIn is the messages that users sent in one block. The model forgets a block once no quote can name the one before it.
+type sentIn struct {
+	unsorted []chain.Message // Most runs have no quotes, so messages are sorted only when one asks.
+	bySender map[chain.Account][]chain.Message
+}
+
+func (m *model) noteSent(message chain.Message) {
+	if m.sent[m.height] == nil {
+		m.sent[m.height] = &sentIn{bySender: map[chain.Account][]chain.Message{}}
+		maps.DeleteFunc(m.sent, func(height uint64, _ *sentIn) bool { return height+quoteBlocks < m.height })
+	}
+	m.sent[m.height].unsorted = append(m.sent[m.height].unsorted, message)
+}
+
+func (s *sentIn) by(a chain.Account) []chain.Message {
+	for _, message := range s.unsorted {
+		s.bySender[message.From] = append(s.bySender[message.From], message)
+	}
+	s.unsorted = nil
+	return s.bySender[a]
 }
 
 // sell admits a quoted withdrawal, at the expense of the first provider whose quote holds.
@@ -68,14 +85,17 @@ func (m *model) holds(q chain.Quote, seller chain.Account, amount, fee uint64) b
 
 // debits lists the most that each of an account's messages since a block can have cost it.
 func (m *model) debits(a chain.Account, after uint64) (amounts []uint64) {
-	for _, s := range slices.Backward(m.sent[a]) {
-		switch {
-		case s.height <= after:
-			return amounts
-		case s.Type() == abi.Call && s.App() == 0:
-			amounts = append(amounts, math.MaxUint64)
-		case s.Type() != abi.Deposit:
-			amounts = append(amounts, s.Amount)
+	for height, block := range m.sent {
+		if height <= after {
+			continue
+		}
+		for _, s := range block.by(a) {
+			switch {
+			case s.Type() == abi.Call && s.App() == 0:
+				amounts = append(amounts, math.MaxUint64)
+			case s.Type() != abi.Deposit:
+				amounts = append(amounts, s.Amount)
+			}
 		}
 	}
 	return amounts

@@ -48,7 +48,7 @@ type model struct {
 	seats    map[chain.Key]*seat
 	leaving  map[chain.Account]leaving
 	sales    map[withdrawalID]chain.Sale
-	sent     map[chain.Account][]sent
+	sent     map[uint64]*sentIn // by height
 	debts    []chain.Debt
 	headers  []chain.Hash // of the blocks so far, which the caller adds
 
@@ -139,7 +139,7 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 		Constants: g.Constants, program: g.Program, honest: honest, id: g.ID(), first: g.Start, judge: judge.Check,
 		last: &claim{Claim: chain.Claim{End: g.Start}, confirmed: true}, byID: map[uint64]*game{}, terms: enactments{{Terms: g.Terms()}},
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
-		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
+		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[uint64]*sentIn{},
 		witnesses: witnesses{authority: g.Authority},
 		heap:      heap{numbers: map[chain.AppID]uint32{}},
 		open:      inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Key]bool{}, period: 1, bucket: g.Constants.CarrySteps,

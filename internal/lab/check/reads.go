@@ -18,28 +18,35 @@ type sighting struct {
 // timeline is sightings in order of time, each higher than the last.
 type timeline []sighting
 
-// gatherTimelines finds what the clients of each host had seen. One host has one
+// hostSightings are by host, and in no order.
+type hostSightings map[string][]sighting
+
+// addAnswer leaves out an answer that shows no more than the one before it, as most of a batch's do.
+func (all hostSightings) addAnswer(s *opened) {
+	var height uint64
+	for _, r := range s.Receipts {
+		height = max(height, r.Height)
+	}
+	if t := all[s.host]; len(t) == 0 || height > t[len(t)-1].height || s.Answered.Before(t[len(t)-1].at) && height > 0 {
+		all[s.host] = append(t, sighting{s.Answered, height, s.Replica})
+	}
+}
+
+// gatherTimelines adds what the clients of each host were served and read to what they were answered. One host has one
 // clock, so whatever one of its clients saw binds the reads of them all.
-func (c *checker) gatherTimelines() map[string]timeline {
-	hosts := map[string]timeline{}
+func (c *checker) gatherTimelines(seen hostSightings) map[string]timeline {
 	for _, client := range c.Clients {
-		t := hosts[client.Host]
+		t := seen[client.Host]
 		for _, s := range client.Served {
 			t = append(t, sighting{s.At, s.Height, s.Replica})
 		}
 		for _, r := range client.Reads {
 			t = append(t, sighting{r.Ended, r.Height, r.Replica})
 		}
-		for _, s := range client.Submissions {
-			var height uint64
-			for _, r := range s.Receipts {
-				height = max(height, r.Height)
-			}
-			t = append(t, sighting{s.Answered, height, s.Replica})
-		}
-		hosts[client.Host] = t
+		seen[client.Host] = t
 	}
-	for host, all := range hosts {
+	hosts := map[string]timeline{}
+	for host, all := range seen {
 		slices.SortFunc(all, func(a, b sighting) int { return a.at.Compare(b.at) })
 		rising := timeline{{}}
 		for _, s := range all {
@@ -60,7 +67,7 @@ func (t timeline) before(at time.Time) sighting {
 
 // checkReads makes sure that each read is of a committed block, no older than
 // any seen before it began. The model checks those of accounts as it goes.
-func (c *checker) checkReads(applied map[chain.MoveID]movePosition, settled settlements) {
+func (c *checker) checkReads(applied *moveIndex, settled settlements) {
 	for _, client := range c.Clients {
 		for _, r := range client.Reads {
 			if seen := c.timelines[client.Host].before(r.Began); r.Height < seen.height {
@@ -83,10 +90,10 @@ func (c *checker) checkReads(applied map[chain.MoveID]movePosition, settled sett
 }
 
 // withdrawalAt is how far a withdrawal had come after the block at height.
-func (c *checker) withdrawalAt(height uint64, id chain.MoveID, applied map[chain.MoveID]movePosition, settled settlements) record.Withdrawal {
+func (c *checker) withdrawalAt(height uint64, id chain.MoveID, applied *moveIndex, settled settlements) record.Withdrawal {
 	w := record.Withdrawal{ID: id}
-	at, ok := applied[id]
-	if !ok || at.kind != chain.KindWithdraw || at.height > height {
+	at := applied.find(id)
+	if at == nil || at.kind != chain.KindWithdraw || at.height > height {
 		return w
 	}
 	w.Saved = at.height

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -23,28 +22,27 @@ type paidBy struct {
 	fee    uint64
 }
 
-// indexPayments finds each applied move that has a reference.
-func (c *checker) indexPayments() map[payment][]paidBy {
-	paid := map[payment][]paidBy{}
-	for _, b := range c.blocks {
-		charges := b.Outcome.Charges
-		for _, e := range b.Entries {
-			var fee uint64
-			if !e.Move.Kind().Game() && len(charges) > 0 {
-				fee, charges = charges[0].Fee, charges[1:]
-			}
-			if e.Reference.IsZero() {
-				continue
-			}
-			name := payment{e.Sender, e.Reference}
-			if last, ok := useAt(paid[name], b.Height); ok && (c.ReferenceBlocks == 0 || b.Height-last.height < c.ReferenceBlocks) {
-				c.report(PaidTwice, b.Height, "%s has used reference %s already, for move %s in block %d", e.Sender, e.Reference, last.id, last.height)
-			} else {
-				paid[name] = append(paid[name], paidBy{e, e.ID(c.id), b.Height, fee})
-			}
+// payments are the applied moves that have a reference.
+type payments map[payment][]paidBy
+
+// indexPayments adds those of the next block.
+func (c *checker) indexPayments(paid payments, b *chain.Block) {
+	charges := b.Outcome.Charges
+	for _, e := range b.Entries {
+		var fee uint64
+		if !e.Move.Kind().Game() && len(charges) > 0 {
+			fee, charges = charges[0].Fee, charges[1:]
+		}
+		if e.Reference.IsZero() {
+			continue
+		}
+		name := payment{e.Sender, e.Reference}
+		if last, ok := useAt(paid[name], b.Height); ok && (c.ReferenceBlocks == 0 || b.Height-last.height < c.ReferenceBlocks) {
+			c.report(PaidTwice, b.Height, "%s has used reference %s already, for move %s in block %d", e.Sender, e.Reference, last.id, last.height)
+		} else {
+			paid[name] = append(paid[name], paidBy{e, e.ID(c.id), b.Height, fee})
 		}
 	}
-	return paid
 }
 
 // useAt returns a reference's last use up to a height, or its first if all are later.
@@ -90,16 +88,22 @@ func (c *checker) mayFailAsFree(e chain.Entry) bool {
 	if m, ok := e.Move.(chain.Withdraw); !ok || !e.Conditions.Free || e.Tip > 0 || len(m.Quotes) > 0 {
 		return e.Conditions.Free
 	}
-	for _, b := range c.blocks {
-		if slices.ContainsFunc(b.Entries, func(o chain.Entry) bool { return o.Sender == e.Sender && o.Move.Kind() == chain.KindWithdraw }) {
-			return true
+	return c.withdrawers()[e.Sender]
+}
+
+// listWithdrawers finds all who have made a withdrawal.
+func (c *checker) listWithdrawers() map[chain.Key]bool {
+	senders := map[chain.Key]bool{}
+	for b := range c.wholeBlocks() {
+		for _, e := range withdrawalsIn(b) {
+			senders[e.Sender] = true
 		}
 	}
-	return false
+	return senders
 }
 
 // checkNamedReceipt holds the answer to a move with a reference against the move that the blocks hold for it.
-func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment][]paidBy) {
+func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid payments) {
 	const answered = "replica %s answered move %s, of reference %s, as %s at %s, but "
 	report := func(rule Rule, why string, args ...any) {
 		c.report(rule, r.Height, answered+why, append([]any{s.Replica, s.ids[0], s.named.Reference, r.Reason.String(), clock(s.Answered)}, args...)...)
@@ -141,9 +145,7 @@ func (s *opened) rivalOf(other *opened) bool {
 	return (s.tip > 0) == (other.tip > 0 || other.named.Move.Kind() != chain.KindWithdraw)
 }
 
-// settledBefore reports whether some client had heard that a move's reference was spent, before the move was sent. No rival can wait then.
-func (s *opened) settledBefore(all []*opened) bool {
-	return slices.ContainsFunc(all, func(other *opened) bool {
-		return s.sharesReference(other) && other.host == s.host && len(other.Receipts) == 1 && other.Receipts[0].Saved() && other.Answered.Before(s.Sent)
-	})
+// settledBy reports whether another submission's client had heard that a move's reference was spent, before the move was sent. No rival can wait then.
+func (s *opened) settledBy(other *opened) bool {
+	return s.sharesReference(other) && other.host == s.host && len(other.Receipts) == 1 && other.Receipts[0].Saved() && other.Answered.Before(s.Sent)
 }

@@ -16,84 +16,129 @@ const (
 	poolCopies = 16
 )
 
-// maxBusyJudged bounds the work, since each takes a pass over all submissions.
+// maxBusyJudged bounds the work, since each is compared with all submissions.
 const maxBusyJudged = 200
 
-// checkPoolRefusals judges the users' withdrawals among all the submissions.
-func (c *checker) checkPoolRefusals(all []*opened) {
-	if !c.Note.Complete {
+// poolRefusals gathers the users' withdrawals that were refused so. It keeps an even sample of the busy ones.
+type poolRefusals struct {
+	busy, poor    []opened
+	seen, halving int // It has seen so many that are busy, and keeps one in 2^halving.
+}
+
+func (p *poolRefusals) add(s *opened) {
+	switch {
+	case !s.timed || len(s.Receipts) != 1:
+	case s.Receipts[0].Reason == chain.NoFunds:
+		p.poor = append(p.poor, s.kept())
+	case s.Receipts[0].Reason == chain.Busy && !s.quoted: // a quoted one never waits
+		if p.seen%(1<<p.halving) == 0 {
+			p.busy = append(p.busy, s.kept())
+		}
+		if p.seen++; len(p.busy) == 2*maxBusyJudged {
+			for i := range maxBusyJudged {
+				p.busy[i] = p.busy[2*i]
+			}
+			p.busy, p.halving = p.busy[:maxBusyJudged], p.halving+1
+		}
+	}
+}
+
+// checkPoolRefusals judges them among all the submissions.
+func (c *checker) checkPoolRefusals(p *poolRefusals, all []*sheaf) {
+	if !c.Note.Complete || len(p.busy)+len(p.poor) == 0 {
 		return
 	}
-	var busy, poor []*opened
-	for _, s := range all {
-		if s.timed && !s.quoted && len(s.Receipts) == 1 && s.Receipts[0].Reason == chain.Busy { // a quoted one never waits
-			busy = append(busy, s)
-		} else if s.timed && len(s.Receipts) == 1 && s.Receipts[0].Reason == chain.NoFunds {
-			poor = append(poor, s)
+	type compared struct {
+		submissions []opened
+		crowds      []crowd
+	}
+	crowds, senders := make([]crowd, len(p.busy)), c.sendersOf(p.poor)
+	for some := range ahead(all, func(sh *sheaf) compared {
+		found := compared{c.open(sh), make([]crowd, len(p.busy))}
+		for i := range p.busy {
+			found.crowds[i] = crowdOf(&p.busy[i], found.submissions)
+		}
+		return found
+	}) {
+		for i, more := range some.crowds {
+			crowds[i].add(more)
+		}
+		for i := range some.submissions {
+			senders.add(&some.submissions[i])
 		}
 	}
-	for i := 0; i < len(busy); i += 1 + len(busy)/maxBusyJudged {
-		c.checkBusy(busy[i], all)
+	for i, s := range p.busy {
+		if beside := crowds[i]; (!beside.sameReference || beside.settled) && beside.rivals < poolBids && beside.copies <= poolCopies {
+			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as busy at %s, when at most %d moves that bid as much were waiting",
+				s.Replica, s.ids[0], clock(s.Answered), beside.rivals)
+		}
 	}
-	if len(poor) > 0 {
-		c.checkNoFunds(poor, all)
+	for _, s := range p.poor {
+		from := senders[s.sender]
+		if free := !from.tipped && len(from.moves) == 1; free || from.cost <= from.funds {
+			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as no_funds at %s, but its sender had %d, and sent %d moves that cost at most %d",
+				s.Replica, s.ids[0], clock(s.Answered), from.funds, len(from.moves), from.cost)
+		}
 	}
 }
 
-// checkBusy counts the moves that may have waited beside s with a bid at least as high.
-func (c *checker) checkBusy(s *opened, all []*opened) {
-	rivals, copies, settled := 0, 0, s.settledBefore(all)
-	for _, other := range all {
-		if other.fault != chain.OK || other.Sent.After(s.Answered) {
+// crowd is what may have waited in the pool beside a withdrawal, with a bid at least as high.
+type crowd struct {
+	rivals, copies int
+	sameReference  bool // One is another move for the same payment.
+	settled        bool // The payment was known to be made before.
+}
+
+func (all *crowd) add(more crowd) {
+	*all = crowd{all.rivals + more.rivals, all.copies + more.copies, all.sameReference || more.sameReference, all.settled || more.settled}
+}
+
+func crowdOf(s *opened, others []opened) (beside crowd) {
+	for i := range others {
+		other := &others[i]
+		beside.settled = beside.settled || s.settledBy(other)
+		// An attempt that got no answer may have left a copy in the pool.
+		if other.fault != chain.OK || other.Sent.After(s.Answered) || other.Attempts == 1 && other.Answered.Before(s.Sent) {
 			continue
 		}
-		// An attempt that got no answer may have left a copy in the pool.
-		gone := other.Attempts == 1 && other.Answered.Before(s.Sent)
-		if !gone && !settled && other.tip >= s.tip && s.rivalOf(other) {
-			return
-		}
-		if other.ids[0] == s.ids[0] && !gone {
-			copies += max(other.Attempts, 1)
-		} else if !gone && other.tip >= s.tip {
-			rivals++
+		beside.sameReference = beside.sameReference || other.tip >= s.tip && s.rivalOf(other)
+		if other.ids[0] == s.ids[0] {
+			beside.copies += max(other.Attempts, 1)
+		} else if other.tip >= s.tip {
+			beside.rivals++
 		}
 	}
-	if rivals < poolBids && copies <= poolCopies {
-		c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as busy at %s, when at most %d moves that bid as much were waiting",
-			s.Replica, s.ids[0], clock(s.Answered), rivals)
-	}
+	return beside
 }
 
-// checkNoFunds compares what a sender had at genesis with the cost of all that it ever sent.
-func (c *checker) checkNoFunds(poor, all []*opened) {
-	type sender struct {
-		cost, funds uint64
-		moves       map[chain.MoveID]uint64 // the cost of the dearest bid for each
-		tipped      bool
-	}
-	senders := map[chain.Key]*sender{}
+// spending is what a sender had at genesis, and the cost of all that it ever sent.
+type spending struct {
+	cost, funds uint64
+	moves       map[chain.MoveID]uint64 // the cost of the dearest bid for each
+	tipped      bool
+}
+
+type spenders map[chain.Key]*spending
+
+func (c *checker) sendersOf(poor []opened) spenders {
+	senders := spenders{}
 	for _, s := range poor {
-		senders[s.sender] = &sender{moves: map[chain.MoveID]uint64{}}
+		senders[s.sender] = &spending{moves: map[chain.MoveID]uint64{}}
 	}
 	for _, a := range c.Genesis.Accounts {
 		if from := senders[a.Key]; from != nil {
 			from.funds = a.Ledger
 		}
 	}
-	for _, s := range all {
-		if from := senders[s.sender]; from != nil && s.fault == chain.OK {
-			counted := from.moves[s.ids[0]]
-			from.moves[s.ids[0]] = max(counted, s.cost)
-			from.cost = saturatingSum(from.cost, from.moves[s.ids[0]]-counted)
-			from.tipped = from.tipped || s.tip > 0
-		}
-	}
-	for _, s := range poor {
-		from := senders[s.sender]
-		if free := !from.tipped && len(from.moves) == 1; free || from.cost <= from.funds {
-			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as no_funds at %s, but its sender had %d, and sent %d moves that cost at most %d",
-				s.Replica, s.ids[0], clock(s.Answered), from.funds, len(from.moves), from.cost)
-		}
+	return senders
+}
+
+func (senders spenders) add(s *opened) {
+	if from := senders[s.sender]; from != nil && s.fault == chain.OK {
+		counted := from.moves[s.ids[0]]
+		from.moves[s.ids[0]] = max(counted, s.cost)
+		from.cost = saturatingSum(from.cost, from.moves[s.ids[0]]-counted)
+		from.tipped = from.tipped || s.tip > 0
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *checker) replay(m *model) replayed {
 	seated := map[chain.Key]uint64{} // the last block at whose start each had a seat
 	spending := budgets{seats: map[chain.Key]*budget{}}
 	quiet := silences{}
-	for _, b := range c.blocks {
+	for b := range c.wholeBlocks() {
 		seats := slices.Collect(maps.Keys(m.seats))
 		for _, key := range seats {
 			seated[key] = b.Height

@@ -76,7 +76,7 @@ func (c *checker) checkPayee(s *settlement, p chain.Payout, height uint64) {
 func (c *checker) listKeys() []chain.Key {
 	var keys []chain.Key
 	opened := map[chain.Key]bool{}
-	for _, b := range c.blocks {
+	for b := range c.wholeBlocks() {
 		for _, e := range b.Entries {
 			if to, _ := chain.Money(e.Move); to != (chain.Key{}) && to != chain.Escrow && !opened[to] {
 				opened[to], keys = true, append(keys, to)

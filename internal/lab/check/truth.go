@@ -24,7 +24,7 @@ type truth struct {
 // end state alone would be far cheaper, but a lie can have the right end.
 func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error) {
 	bank := c.newBank()
-	state, program, err := machine.Genesis(c.Genesis.Guest, bank.start)
+	state, program, err := machine.Genesis(c.Genesis.Guest, bank.founded)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error)
 			return nil, fmt.Errorf("executing epoch %d: %w", e.number, err)
 		}
 		truths = append(truths, t)
-		for _, m := range e.messages {
+		for m := range e.messages {
 			bank.handle(m)
 		}
 		c.compareBalances(e, state, bank)
@@ -57,9 +57,9 @@ func (c *checker) executeEpoch(ctx context.Context, start *machine.State, e *epo
 		return truth{}, nil, err
 	}
 	defer h.Close()
-	inbox := make([]chain.Hash, len(e.messages))
-	for i, m := range e.messages {
-		inbox[i] = m.Chunk()
+	var inbox []chain.Hash
+	for m := range e.messages {
+		inbox = append(inbox, m.Chunk())
 	}
 	h.Append(inbox)
 	h.CloseInbox()
@@ -72,24 +72,19 @@ func (c *checker) executeEpoch(ctx context.Context, start *machine.State, e *epo
 
 // compareBalances finds a guest's mistake before any withdrawal shows it.
 func (c *checker) compareBalances(e *epoch, state *machine.State, bank *bank) {
-	accounts := len(bank.start)
-	for a := range bank.changed {
+	accounts := len(bank.founded)
+	for a := range bank.later {
 		accounts = max(accounts, min(int(a)+1, abi.MaxAccounts))
 	}
-	table := make([]byte, 8*accounts)
-	state.Read(abi.Balances, table)
-	compare := func(a chain.Account, want uint64) {
-		// Most accounts are as they began, and are spared the bank's lookup.
-		if got := binary.LittleEndian.Uint64(table[8*a:]); got != want && want == bank.balance(a) {
-			c.report(WrongBalance, e.closed, "after epoch %d the guest gives account %d a balance of %d, not %d", e.number, a, got, want)
-		}
-	}
-	for a := range chain.Account(accounts) {
-		compare(a, bank.first(a))
-	}
-	for a, balance := range bank.changed {
-		if int(a) < accounts && balance != bank.first(a) {
-			compare(a, balance)
+	var table [8 << 10]byte
+	for first := 0; first < accounts; first += len(table) / 8 {
+		some := table[:min(len(table), 8*(accounts-first))]
+		state.Read(abi.Balances+8*uint64(first), some)
+		for i := range len(some) / 8 {
+			a := chain.Account(first + i)
+			if got, want := binary.LittleEndian.Uint64(some[8*i:]), bank.balance(a); got != want {
+				c.report(WrongBalance, e.closed, "after epoch %d the guest gives account %d a balance of %d, not %d", e.number, a, got, want)
+			}
 		}
 	}
 }

@@ -301,7 +301,7 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 	if b := m.charge(message.From, fee, escrowed); b != nil {
 		return b
 	}
-	m.sent[message.From] = append(m.sent[message.From], sent{m.height, message})
+	m.noteSent(message)
 	m.outcome.Escrow += escrowed
 	m.append(message)
 	return nil

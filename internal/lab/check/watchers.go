@@ -1,7 +1,6 @@
 package check
 
 import (
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
@@ -14,7 +13,7 @@ var rejections = map[uint32]string{
 
 // checkWatchers holds each verdict and balance that a watcher gave to the checker's own
 // books, and counts them. It runs last, since an alarm is false only if nothing else is wrong, and no guest has made money.
-func (c *checker) checkWatchers() (count int) {
+func (c *checker) checkWatchers(epochs []*epoch) (count int) {
 	reads, sound := map[uint64][]record.Read{}, len(c.violations()) == 0 && !c.madeMoney()
 	for _, client := range c.Clients {
 		for _, r := range client.Reads {
@@ -27,17 +26,18 @@ func (c *checker) checkWatchers() (count int) {
 		return 0
 	}
 	newest, confirmed := c.newBank(), c.newBank()
-	messages, statuses := map[uint64][]chain.Message{}, map[uint64][]uint32{} // by epoch
+	statuses := map[uint64][]uint32{} // by epoch
 	var confirmedEpoch uint64
 	for _, b := range c.blocks {
 		for _, m := range b.Outcome.Messages {
-			messages[b.Outcome.Epoch] = append(messages[b.Outcome.Epoch], m)
 			statuses[b.Outcome.Epoch] = append(statuses[b.Outcome.Epoch], newest.handle(m))
 		}
 		for _, won := range b.Outcome.Confirmations() {
 			confirmedEpoch = won.Epoch
-			for _, m := range messages[confirmedEpoch] {
-				confirmed.handle(m)
+			if confirmedEpoch-1 < uint64(len(epochs)) {
+				for m := range epochs[confirmedEpoch-1].messages {
+					confirmed.handle(m)
+				}
 			}
 		}
 		for _, r := range reads[b.Height] {

@@ -71,6 +71,7 @@ func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, na
 	report := sv.report()
 	narrator.say(sv.now.height, checker, "replaying the record with a model of its own")
 	debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(check.GCPercent))
 	verdict, err := check.Dir(ctx, out)
 	if err != nil {
 		verdict, failures = new(check.Report), append(failures, fmt.Errorf("the record could not be checked: %w", err))

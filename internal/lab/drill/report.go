@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/check"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -45,6 +46,7 @@ type Report struct {
 	// These two are what the users were told; see load.Progress.
 	SavedShare float64 `json:"saved_share"`
 	SavedPerS  float64 `json:"saved_per_s"`
+	load.Sustained
 	// OwnConnections counts the requests that had one each, and LateRequests those that the drill sent over 100 ms late.
 	OwnConnections int `json:"own_connections"`
 	LateRequests   int `json:"late_requests"`
@@ -161,7 +163,7 @@ func (s *supervisor) report() *Report {
 	users := s.load.Progress()
 	r.UnexplainedElections = s.injector.hindrances.unexplained
 	r.Elections, r.SavedShare, r.SavedPerS = s.lastTerm-s.firstTerm, users.SavedShare, users.SavedPerS
-	r.OwnConnections, r.LateRequests, r.Costs = users.Connected, users.Late, s.costs.each()
+	r.OwnConnections, r.LateRequests, r.Sustained, r.Costs = users.Connected, users.Late, users.Sustained, s.costs.each()
 	if users.Diverted > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("%d requests went through gateways, since the drill may open too few files to give each a connection", users.Diverted))
 	}

@@ -103,7 +103,7 @@ func (r *loader) planDeployment() {
 		calls = append(calls, slices.DeleteFunc(slices.Clone(s.requests), func(q *request) bool { return q.role != call })...)
 	}
 	images := a.Images
-	if !a.limits.Kernel() || len(images)+len(calls) == 0 {
+	if !a.limits.Kernel() || len(images)+len(calls) == 0 && !r.director.mixer.mixesCalls() {
 		return
 	} else if len(images) == 0 {
 		images = [][]byte{samples.Loop()}
@@ -117,7 +117,7 @@ func (r *loader) planDeployment() {
 		r.apps.requests = append(r.apps.requests, q)
 	}
 	for i, q := range calls {
-		q.app = i % len(images)
+		q.app = i
 	}
 }
 
@@ -158,7 +158,7 @@ func (r *loader) moveOf(q *request) chain.Move {
 		return q.move
 	}
 	<-r.apps.done
-	m.App = r.apps.ids[q.app]
+	m.App = r.apps.ids[q.app%len(r.apps.ids)]
 	return m
 }
 

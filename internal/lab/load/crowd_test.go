@@ -79,7 +79,7 @@ func TestARateIsKeptWhateverIsUnanswered(t *testing.T) {
 func TestATallyCountsWhatUsersWereToldAndNoticesALateLoad(t *testing.T) {
 	start, epochs := time.Now(), []tally{{planned: 200}, {planned: 2}}
 	add := func(epoch int, r role, reason chain.Reason, late time.Duration) {
-		a := reply{dispatch{request: &request{role: r}}, chain.Receipt{Reason: reason, Height: 1}, start, late}
+		a := reply{dispatch{request: &request{role: r}}, chain.Receipt{Reason: reason, Height: 1}, start, late, 0}
 		if reason != chain.OK {
 			a.receipt.Height = 0
 		}

@@ -50,6 +50,7 @@ func (r *loader) send(ctx context.Context, s *sending, due time.Time) {
 		deliver = r.payFromThreeMachines
 	}
 	a.receipt = deliver(ctx, d, r.signed(s))
+	a.took = time.Since(due)
 	if ctx.Err() == nil {
 		select {
 		case r.answers <- a:

@@ -15,6 +15,7 @@ const maxInFlight = 8192
 type director struct {
 	author   *author
 	script   []epochScript // what is still unsent; script[0] belongs in epoch `next`
+	mixer    *mixer
 	calendar calendar
 
 	next, last uint64 // epochs of the chain; both 0 until the first request
@@ -52,18 +53,19 @@ func newDirector(a *author) *director {
 	script := a.write()
 	a.purses, a.valid = nil, nil // With millions of users they would keep the collector busy for the whole run.
 	return &director{
-		author: a, script: script, calendar: newCalendar(),
+		author: a, script: script, mixer: newMixer(a), calendar: newCalendar(),
 		unpaid: map[uint64]int{}, released: map[uint64]*request{}, collectors: map[page]*request{},
 	}
 }
 
-// follow takes in the next block.
-func (d *director) follow(b *chain.Block) {
+// follow takes in the next block, and counts the load's moves in it.
+func (d *director) follow(b *chain.Block) (own int) {
 	o := &b.Outcome
 	number := o.FirstWithdrawal
 	for _, e := range b.Entries {
 		if r := d.released[e.Salt&^machineBits]; r != nil && e.Sender == d.author.accounts[r.from].Key {
 			d.saw(r, page{o.Epoch, number / abi.PageRecords})
+			own++
 		}
 		switch m := e.Move.(type) {
 		case chain.Withdraw:
@@ -83,6 +85,7 @@ func (d *director) follow(b *chain.Block) {
 		d.unpaid[o.Closed.Epoch], d.inbox = int(o.Closed.Withdrawals), 0
 	}
 	d.calendar.follow(b)
+	return own
 }
 
 // saw notes that a block holds r. If r is a withdrawal, it is on page p.
@@ -237,7 +240,7 @@ func (d *director) askAgain() { d.asked = 0 }
 // done reports whether every request is answered, and every epoch that holds
 // one of the script's withdrawals is paid.
 func (d *director) done() bool {
-	if len(d.script)+len(d.expired)+d.crucial > 0 || d.asked < len(d.paidPages) {
+	if len(d.script)+len(d.expired)+d.crucial > 0 || d.mixer.next != nil || d.asked < len(d.paidPages) {
 		return false
 	}
 	for epoch, n := range d.unpaid {

@@ -15,10 +15,23 @@ type Phase struct {
 	PerS      float64        `toml:"per_s"`       // withdrawals, the invalid ones included
 	StepsPerS float64        `toml:"steps_per_s"` // that calls execute
 	CallsPerS float64        `toml:"calls_per_s"` // more calls, each with the plan's CallFuel
+	MovesPerS float64        `toml:"moves_per_s"` // more moves, of the plan's Mix
 }
 
-func (p Phase) calls() int {
-	return int(math.Round(min(p.CallsPerS*time.Duration(p.For).Seconds(), math.MaxInt32)))
+func (p Phase) count(perS float64) int {
+	return int(math.Round(min(perS*time.Duration(p.For).Seconds(), math.MaxInt32)))
+}
+
+func (p Phase) moves() int { return p.count(p.MovesPerS) }
+
+func (p Phase) calls() int { return p.count(p.CallsPerS) }
+
+// length is how long the phases last in all.
+func (c Config) length() (sum time.Duration) {
+	for _, phase := range c.Phases {
+		sum += time.Duration(phase.For)
+	}
+	return sum
 }
 
 // InPhases gives a plan that has phases the counts that follow from them.
@@ -29,7 +42,7 @@ func (p Plan) InPhases() Plan {
 	p.Epochs, p.Withdrawals, p.TraceSteps = len(p.Phases), nil, nil
 	for _, phase := range p.Phases {
 		seconds := time.Duration(phase.For).Seconds()
-		p.Withdrawals = append(p.Withdrawals, int(math.Round(min(phase.PerS*seconds, math.MaxInt32))))
+		p.Withdrawals = append(p.Withdrawals, phase.count(phase.PerS))
 		p.TraceSteps = append(p.TraceSteps, uint64(phase.StepsPerS*seconds))
 	}
 	return p
@@ -58,25 +71,39 @@ const (
 )
 
 // byTheClock releases the phases' requests well before they are due, so that they leave on time even while the ledger stands still.
-func (d *director) byTheClock(elapsed time.Duration) (batch []dispatch) {
+// It also returns those of the mix that are shed.
+func (d *director) byTheClock(elapsed time.Duration) (batch []dispatch, shed []*request) {
 	limits := d.author.limits
 	ahead := time.Duration(limits.BlockTime) * time.Duration(limits.MoveLifetime) / 4
 	if d.author.fast() {
 		ahead = min(ahead, signedAhead)
 	}
-	horizon := elapsed + ahead
-	for len(d.author.Phases) > 0 && len(d.script) > 0 {
-		switch s := &d.script[0]; {
-		case len(s.requests) == 0:
-			d.script = d.script[1:]
-		case s.requests[0].due > horizon:
-			return batch
+	release := func(r *request) {
+		batch = append(batch, d.dispatch(r))
+		batch[len(batch)-1].after = r.due - elapsed
+	}
+	for horizon := elapsed + ahead; ; {
+		scripted, mixed := d.nextScripted(), d.mixer.next
+		switch {
+		case scripted != nil && scripted.due <= horizon && (mixed == nil || scripted.due <= mixed.due):
+			release(scripted)
+			d.script[0].requests[0], d.script[0].requests = nil, d.script[0].requests[1:]
+		case mixed == nil || mixed.due > horizon:
+			return batch, shed
+		case d.inFlight >= d.mixer.backlog():
+			shed = append(shed, d.mixer.take())
 		default:
-			next := d.dispatch(s.requests[0])
-			next.after = next.due - elapsed
-			s.requests[0] = nil
-			batch, s.requests = append(batch, next), s.requests[1:]
+			release(d.mixer.take())
 		}
 	}
-	return batch
+}
+
+// nextScripted is the first of the phases' requests that is still unsent, or nil.
+func (d *director) nextScripted() *request {
+	for ; len(d.author.Phases) > 0 && len(d.script) > 0; d.script = d.script[1:] {
+		if unsent := d.script[0].requests; len(unsent) > 0 {
+			return unsent[0]
+		}
+	}
+	return nil
 }

@@ -6,7 +6,7 @@
 // requests are due, so that an epoch's load lands in that epoch however the
 // ledger stalls (pace.go, director.go). A thin shell sends them, retries until
 // each is saved or refused, and samples every replica's reads. A plan may instead
-// keep a rate by the clock (phases.go). Its users may have a connection each
+// keep a rate by the clock (phases.go), and draw mixed traffic as it goes (mix.go). Its users may have a connection each
 // (crowd.go), or come through gateways in batches (gateway.go).
 package load
 
@@ -46,6 +46,7 @@ type Plan struct {
 type Config struct {
 	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
 	Phases      []Phase `toml:"phase" kong:"-"`
+	Mix         Mix     `toml:"mix" embed:"" prefix:"mix-"`
 	Zipf        float64 `toml:"zipf" placeholder:"SKEW" help:"The skew over accounts; 0 is uniform."`
 	EachOnce    bool    `toml:"each_once" help:"No user makes a second valid withdrawal until all have made one. The skew then picks only the invalid ones' senders."`
 	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical, extreme or random."`
@@ -154,6 +155,7 @@ func (p Plan) Validate() error {
 		{"part", float64(p.Part), 0, float64(max(p.Parts, 1) - 1)},
 		{"load.own_share", p.OwnShare, 0, 1},
 		{"load.gateways", float64(p.Gateways), 0, maxGateways},
+		{"load.mix", min(p.Mix.Transfers, p.Mix.Withdrawals, p.Mix.Deposits, p.Mix.Calls), 0, 1e6},
 		{"load.zipf", p.Zipf, 0, 100},
 		{"load.burst_share", p.BurstShare, 0, 1},
 		{"load.burst_s", p.BurstS, 0, 1e6},
@@ -179,7 +181,7 @@ func (p Plan) Validate() error {
 		}
 	}
 	for _, phase := range p.Phases {
-		limits = append(limits, limit{"load.phase", float64(phase.calls()), 0, maxPhase})
+		limits = append(limits, limit{"load.phase", float64(phase.calls()), 0, maxPhase}, limit{"load.phase", phase.MovesPerS, 0, 1e6})
 	}
 	for _, n := range p.SmallCalls {
 		limits = append(limits, limit{"load.small_calls", float64(n), 0, chain.MaxEpochMessages})
@@ -217,7 +219,7 @@ func (p Plan) Validate() error {
 
 // fast reports whether the plan ever keeps a rate above requestsPerSecond by the clock.
 func (c Config) fast() bool {
-	return c.PerS > requestsPerSecond || slices.ContainsFunc(c.Phases, func(p Phase) bool { return p.PerS > requestsPerSecond })
+	return c.PerS > requestsPerSecond || slices.ContainsFunc(c.Phases, func(p Phase) bool { return p.PerS+p.MovesPerS > requestsPerSecond })
 }
 
 // Crowded reports whether any users have connections of their own.

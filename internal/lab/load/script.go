@@ -37,7 +37,7 @@ const (
 
 // request is one line of the script.
 type request struct {
-	app          int // For a call under the kernel, it is one of the plan's applications.
+	app          int // For a call under the kernel, it picks one of the plan's applications.
 	role         role
 	from         int
 	move         chain.Move

@@ -42,7 +42,7 @@ type Progress struct {
 	Height  uint64 `json:"height"`  // the highest block that any answer has shown
 	Planned int    `json:"planned"` // requests of all kinds, but those in the background
 	Saved   int    `json:"saved"`
-	Refused int    `json:"refused"` // as replays and wrongly signed requests should be
+	Refused int    `json:"refused"` // as replays and wrongly signed requests should be, or shed
 	// Connected counts the requests that had a connection of their own. Diverted counts those that went
 	// through a gateway instead, because this process could open no more files.
 	Connected int `json:"connected"`
@@ -53,6 +53,7 @@ type Progress struct {
 	// SavedPerS is of the largest epoch, from when its first request was due until its last was answered.
 	SavedShare float64 `json:"saved_share"`
 	SavedPerS  float64 `json:"saved_per_s"`
+	Sustained
 
 	// Halves counts the epochs of which at least half of the requests have been sent.
 	Halves uint64 `json:"-"`
@@ -79,11 +80,23 @@ func New(p Plan, g *genesis.Genesis) (*Load, error) {
 		director: newDirector(newAuthor(p, g)), faults: make(chan struct{}, 1), clock: new(pace.Clock),
 	}
 	var start Progress
-	for _, s := range l.director.script {
-		start.Planned += len(s.requests)
+	for _, t := range l.tallies() {
+		start.Planned += t.planned
 	}
 	l.progress.Store(&start)
 	return l, nil
+}
+
+// tallies has an empty one for each epoch of the script. Call it before any request is released.
+func (l *Load) tallies() []tally {
+	all := make([]tally, len(l.director.script))
+	for i, s := range l.director.script {
+		all[i].planned = len(s.requests)
+	}
+	for i, phase := range l.director.author.Phases {
+		all[i].planned += phase.moves()
+	}
+	return all
 }
 
 // AskAgain has the users who collect twice ask once more for all that they
@@ -130,6 +143,7 @@ type loader struct {
 	inFlight map[int]chan struct{} // closed once all that a user has sent is answered
 	counts   Progress
 	epochs   []tally // of the script
+	meter    meter
 	fail     context.CancelCauseFunc
 
 	connected, diverted atomic.Int64 // as in Progress
@@ -140,6 +154,7 @@ type reply struct {
 	receipt chain.Receipt
 	due     time.Time
 	late    time.Duration // that it left
+	took    time.Duration // from when it was due
 }
 
 // Run sends the plan's requests to the replicas at addrs, starting in the
@@ -163,9 +178,7 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 			r.gateways = append(r.gateways, gateway{c, make(chan queued, maxInFlight)})
 		}
 	}
-	for _, s := range l.director.script {
-		r.epochs = append(r.epochs, tally{planned: len(s.requests)})
-	}
+	r.epochs = l.tallies()
 	if r.writer, err = record.Open(dir, record.Users); err != nil {
 		return err
 	}
@@ -260,25 +273,47 @@ func (r *loader) direct(ctx context.Context, unbegun <-chan struct{}, blocks <-c
 				releases = time.Tick(releaseEvery)
 			}
 		case <-releases:
-			r.launch(ctx, d.byTheClock(r.clock.Elapsed()))
+			r.launchDue(ctx)
 			r.publish()
 		case f := <-blocks:
 			maps.DeleteFunc(r.inFlight, func(_ int, answered chan struct{}) bool { return isClosed(answered) })
-			d.follow(f.block)
+			own := d.follow(f.block)
 			r.reader.follow(f.block, r.chain)
 			if f.newest {
 				r.launch(ctx, d.release())
 				r.launch(ctx, d.schedule())
-				r.launch(ctx, d.byTheClock(r.clock.Elapsed()))
+				r.launchDue(ctx)
 				if releases == nil && fast {
 					releases = time.Tick(releaseEvery)
 				}
+			}
+			if f.newest || own > 0 { // An older block must not start the clock.
+				r.measure(f.block, own)
 			}
 			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
 			r.publish()
 		}
 	}
 	return nil
+}
+
+// launchDue launches what the phases' clock calls for.
+func (r *loader) launchDue(ctx context.Context) {
+	batch, shed := r.director.byTheClock(r.clock.Elapsed())
+	r.launch(ctx, batch)
+	for _, q := range shed {
+		r.epochs[q.epoch-1].valid++
+		r.meter.addWait(q.due, neverSave)
+	}
+	r.counts.Refused, r.counts.MovesShed = r.counts.Refused+len(shed), r.counts.MovesShed+len(shed)
+}
+
+// measure takes a block that holds so many of the load's moves.
+func (r *loader) measure(b *chain.Block, own int) {
+	if plan := &r.director.author.Plan; len(plan.Phases) > 0 {
+		r.meter.addBlock(r.clock.Elapsed(), b.Time, own)
+		r.counts.MovesSavedPerS, r.counts.MoveSaveP99MS = r.meter.lowestRate(plan.length()), r.meter.worstP99().Milliseconds()
+	}
 }
 
 func (r *loader) publish() {
@@ -291,6 +326,7 @@ func (r *loader) publish() {
 // that the director never saw.
 func (r *loader) finish() {
 	r.senders.Wait()
+	r.counts.MoveSaveP99MS = r.meter.worstP99().Milliseconds()
 	for _, c := range r.clients {
 		r.counts.Height = r.reader.saw(c.Height())
 	}
@@ -308,6 +344,12 @@ func (r *loader) count(a reply) {
 		if r.director.author.PerS > 0 {
 			r.keepSchedule(a.epoch, t)
 		}
+	}
+	if a.request.due > 0 && slices.Contains([]role{withdrawal, deposit, transfer, call}, a.role) {
+		if !a.receipt.Saved() {
+			a.took = neverSave
+		}
+		r.meter.addWait(a.request.due, a.took)
 	}
 	switch {
 	case a.role == background, a.role == collect:

@@ -1,11 +1,13 @@
 package record
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,9 +22,40 @@ import (
 // ErrDamaged marks a file of events that is not as it was written.
 var ErrDamaged = errors.New("damaged record")
 
-// Load reads the record in dir. An event cut short at the end of a file is
+// Load reads the whole record in dir. An event cut short at the end of a file is
 // left out, since its writer was killed before it could act on it.
 func Load(dir string) (*Record, error) {
+	r, err := Scan(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, read := range r.storedBlocks {
+		b, err := read()
+		if err != nil {
+			return nil, err
+		}
+		r.Blocks = append(r.Blocks, b)
+	}
+	r.storedBlocks = nil
+	for _, c := range r.Clients {
+		for _, b := range c.batches {
+			submissions, err := b.read()
+			if err != nil {
+				return nil, err
+			}
+			c.Submissions = append(c.Submissions, submissions...)
+		}
+		c.batches = nil
+	}
+	slices.SortStableFunc(r.Blocks, func(a, b *chain.Block) int { return cmp.Compare(a.Height, b.Height) })
+	r.Blocks = slices.CompactFunc(r.Blocks, func(a, b *chain.Block) bool {
+		return a.Header == b.Header && bytes.Equal(a.Encode(), b.Encode())
+	})
+	return r, nil
+}
+
+// Scan is Load for a record of any size. It leaves the blocks and the batches on disk, where only AllBlocks and AllSubmissions find them.
+func Scan(dir string) (*Record, error) {
 	g, err := genesisdir.Read(genesisDir(dir))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a record: %w", dir, err)
@@ -34,15 +67,11 @@ func Load(dir string) (*Record, error) {
 	r := &Record{Genesis: g}
 	for _, f := range files {
 		if strings.HasSuffix(f.Name(), eventsSuffix) {
-			if err := r.loadFile(filepath.Join(dir, f.Name())); err != nil {
+			if err := r.scanFile(filepath.Join(dir, f.Name())); err != nil {
 				return nil, err
 			}
 		}
 	}
-	slices.SortStableFunc(r.Blocks, func(a, b *chain.Block) int { return cmp.Compare(a.Height, b.Height) })
-	r.Blocks = slices.CompactFunc(r.Blocks, func(a, b *chain.Block) bool {
-		return a.Header == b.Header && bytes.Equal(a.Encode(), b.Encode())
-	})
 	return r, nil
 }
 
@@ -50,43 +79,69 @@ func Load(dir string) (*Record, error) {
 type fileReader struct {
 	record  *Record
 	client  *Client
-	waiting map[uint64]int // where each unanswered submission is, by its number
+	waiting map[uint64]int    // where each unanswered submission is, by its number
+	batches map[uint64]*batch // likewise, by the number of the first
+	at      extent            // the event that is being added
 }
 
-func (r *Record) loadFile(path string) error {
-	data, err := os.ReadFile(path)
+func (r *Record) scanFile(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	f := fileReader{r, new(Client), map[uint64]int{}}
+	defer file.Close()
+	f := fileReader{record: r, client: new(Client), waiting: map[uint64]int{}, batches: map[uint64]*batch{}, at: extent{path: path}}
 	r.Clients = append(r.Clients, f.client)
-	for rest := data; len(rest) >= frameHeader; {
-		header := wire.NewReader(rest)
-		end := frameHeader + int(header.U32())
-		sound := header.U32() == checksum(rest[:4])
-		if sound && end > len(rest) {
-			break
+	return f.addFrames(bufio.NewReaderSize(file, 1<<20))
+}
+
+func (f *fileReader) addFrames(frames io.Reader) error {
+	for {
+		event, err := readFrame(frames)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err != nil && !errors.Is(err, ErrDamaged) {
+			return err
 		}
-		err := ErrDamaged
-		if sound && header.U32() == checksum(rest[frameHeader:end]) {
-			err = f.add(rest[frameHeader:end])
+		if f.at.size = frameHeader + len(event); err == nil {
+			err = f.add(event)
 		}
 		if errors.Is(err, wire.ErrVersion) {
-			return fmt.Errorf("reading %s: %w", path, err)
+			return fmt.Errorf("reading %s: %w", f.at.path, err)
 		} else if err != nil {
-			return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, path, len(data)-len(rest))
+			return f.at.damaged()
 		}
-		rest = rest[end:]
+		f.at.start += int64(f.at.size)
 	}
-	return nil
+}
+
+// readFrame returns the next frame's event.
+func readFrame(frames io.Reader) ([]byte, error) {
+	var start [frameHeader]byte
+	if _, err := io.ReadFull(frames, start[:]); err != nil {
+		return nil, err
+	}
+	header := wire.NewReader(start[:])
+	size := header.U32()
+	if header.U32() != checksum(start[:4]) {
+		return nil, ErrDamaged
+	}
+	event := make([]byte, size)
+	if _, err := io.ReadFull(frames, event); err != nil {
+		return nil, err
+	}
+	if header.U32() != checksum(event) {
+		return nil, ErrDamaged
+	}
+	return event, nil
 }
 
 func (f *fileReader) add(event []byte) (err error) {
 	e, c := wire.NewReader(event), f.client
 	switch e.U8() {
 	case kindClient:
-		if err := wire.CheckVersion("the record", e.U8(), version); err != nil {
-			return err
+		if found := e.U8(); found != version && found != version-1 { // Version 4 only adds kinds of event.
+			return wire.CheckVersion("the record", found, version)
 		}
 		c.Name, c.Host = string(e.Bytes()), string(e.Bytes())
 	case kindSent:
@@ -110,6 +165,16 @@ func (f *fileReader) add(event []byte) (err error) {
 		var b *chain.Block
 		b, err = chain.DecodeBlock(e.Bytes())
 		f.record.Blocks = append(f.record.Blocks, b)
+	case kindPackedBlock:
+		f.record.storedBlocks = append(f.record.storedBlocks, f.at.readBlock)
+		e.Bytes()
+	case kindBatchSent:
+		c.batches = append(c.batches, &batch{sent: f.at})
+		f.batches[e.U64()] = c.batches[len(c.batches)-1]
+		e.Bytes()
+	case kindBatchAnswered:
+		err = f.addBatchAnswer(e.U64())
+		e.Bytes()
 	case kindNote:
 		var note Note
 		err = json.Unmarshal(e.Bytes(), &note)

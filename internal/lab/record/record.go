@@ -27,12 +27,14 @@ import (
 // The time that saving takes is measured on it alone.
 const Users = "users"
 
-// Record is a whole record in memory.
+// Record is a record in memory. Load reads all of it, and Scan leaves its bulk on disk.
 type Record struct {
 	Genesis *genesis.Genesis
 	Blocks  []*chain.Block // every distinct block that was served, by height
 	Clients []*Client
 	Note    Note // all the notes, added up
+
+	storedBlocks []Stored[*chain.Block]
 
 	// ReferenceBlocks is for how long the ledger promised to remember a reference, or 0 for the whole run. No file holds it.
 	ReferenceBlocks uint64
@@ -48,6 +50,8 @@ type Client struct {
 	Reads       []Read
 	Served      []Served
 	FastExits   []FastExit
+
+	batches []*batch
 }
 
 // Submission is an envelope that a client sent, and what came back.

@@ -227,11 +227,11 @@ func TestADumpLinksARequestToItsBlock(t *testing.T) {
 
 // FuzzEvent reads any event, as if its checksum were good.
 func FuzzEvent(f *testing.F) {
-	for kind := range uint8(8) {
+	for kind := range kindPackedBlock + 1 {
 		f.Add(append([]byte{kind}, make([]byte, 20)...))
 	}
 	f.Fuzz(func(t *testing.T, event []byte) {
-		reader := fileReader{new(Record), &Client{Submissions: make([]Submission, 1)}, map[uint64]int{0: 0}}
+		reader := fileReader{record: new(Record), client: &Client{Submissions: make([]Submission, 1)}, waiting: map[uint64]int{0: 0}, batches: map[uint64]*batch{0: {}}}
 		if reader.add(event) == nil && reader.add(append(event, 0)) == nil {
 			t.Error("an event was read with a byte to spare")
 		}

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -20,7 +22,7 @@ import (
 // event's checksum, and the event, whose first byte is its kind. The first event
 // names the client, after the version of the file.
 const (
-	version      = 3
+	version      = 4
 	eventsSuffix = ".events"
 	frameHeader  = 12
 	usualFrame   = 256 // bytes, which hold a withdrawal
@@ -36,6 +38,10 @@ const (
 	kindNote
 	kindGiven
 	kindFastExit
+	// These are from version 4, and are compressed. The first two hold a batch's frames of kindSent and kindAnswered.
+	kindBatchSent
+	kindBatchAnswered
+	kindPackedBlock
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -104,7 +110,7 @@ func (w *Writer) SubmitBatch(ctx context.Context, c *client.Client, envelopes []
 	for i, e := range envelopes {
 		appendFrame(&frames, kindSent, sent(first+uint64(i), due[i], e.Encode()))
 	}
-	w.flush(frames)
+	w.writeBatch(kindBatchSent, first, frames)
 	var asked attempts
 	receipts, err := c.SubmitBatch(asked.trace(ctx), envelopes)
 	frames = frames[:0]
@@ -113,8 +119,16 @@ func (w *Writer) SubmitBatch(ctx context.Context, c *client.Client, envelopes []
 			appendFrame(&frames, kindAnswered, answered(first+uint64(i), &asked, chain.OK, receipts[i:i+1]))
 		}
 	}
-	w.flush(frames)
+	w.writeBatch(kindBatchAnswered, first, frames)
 	return receipts, err
+}
+
+// writeBatch names a batch by the number of its first submission.
+func (w *Writer) writeBatch(kind uint8, first uint64, frames []byte) {
+	w.write(kind, func(e *wire.Writer) {
+		e.U64(first)
+		e.Bytes(s2.Encode(nil, frames))
+	})
 }
 
 func sent(number uint64, at time.Time, envelope []byte) func(*wire.Writer) {
@@ -198,7 +212,7 @@ func (w *Writer) Served(replica string, h chain.Header) {
 
 // Block records a block's contents, which is needed only once.
 func (w *Writer) Block(b *chain.Block) {
-	w.write(kindBlock, func(e *wire.Writer) { e.Bytes(b.Encode()) })
+	w.write(kindPackedBlock, func(e *wire.Writer) { e.Bytes(s2.Encode(nil, b.Encode())) })
 }
 
 // Close ends the file. It fails if any event could not be written.

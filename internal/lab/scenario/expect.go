@@ -115,6 +115,10 @@ type Limits struct {
 	FollowerCPUUS  *float64 `toml:"follower_cpu_us"`
 	WrittenGrowth  *float64 `toml:"written_growth"`
 
+	MovesSavedPerS *float64 `toml:"moves_saved_per_s"`
+	MoveSaveP99MS  *float64 `toml:"move_save_p99_ms"`
+	MovesShed      *float64 `toml:"moves_shed"`
+
 	CallsAccepted     *float64 `toml:"calls_accepted"`
 	CallsFailed       *float64 `toml:"calls_failed"`
 	AcceptedCallsPerS *float64 `toml:"accepted_calls_per_s"`
