@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -138,15 +139,32 @@ func RoomMessage(number uint32, cells uint64) Message {
 	return Message{Kind: abi.Room | number<<abi.KindBits, Allowance: abi.BasicAllowance, Amount: cells}
 }
 
-// AppMessages is what the kernel sees of a call to the application with some number: the room that
-// it buys, its data, and then the call itself with the rest of the allowance.
-func (c Call) AppMessages(from Account, number uint32) (messages []Message) {
+// Parties are the accounts that a call names.
+type Parties struct {
+	From  Account // the sender's dollar account
+	Payer Account // its account of the limit's asset
+	Payee Account // It counts only if the call has one.
+}
+
+// AppMessages is MessagesAmong for a call that has a limit in dollars, and no payee.
+func (c Call) AppMessages(from Account, number uint32) []Message {
+	return c.MessagesAmong(Parties{From: from, Payer: from}, number)
+}
+
+// MessagesAmong is what the kernel sees of a call to the application with some number: the room that
+// it buys, its payee, its data, and then the call itself with the rest of the allowance.
+func (c Call) MessagesAmong(p Parties, number uint32) (messages []Message) {
 	if c.Room.Cells > 0 {
 		messages = append(messages, RoomMessage(number, c.Room.Cells))
 	}
+	if c.HasPayee() {
+		messages = append(messages, Message{Kind: abi.Payee, Allowance: abi.BasicAllowance, To: p.Payee})
+	}
 	messages = append(messages, c.pieces()...)
 	fuel := c.Allowance - uint32(len(messages))*abi.BasicAllowance
-	return append(messages, Message{Kind: abi.Call | number<<abi.KindBits, Allowance: fuel, From: from, To: from, Amount: c.Limit, Seed: c.Argument})
+	return append(messages, Message{
+		Kind: abi.Call | number<<abi.KindBits, Allowance: fuel, From: p.From, To: p.Payer, Amount: either(c.Limit, c.InAsset).Units, Seed: c.Argument,
+	})
 }
 
 // BlockMessage tells the kernel what the calls after it see, and how many accounts they can pay.
@@ -181,7 +199,7 @@ func CheckFields(move Move) error {
 			return errors.New("a purchase of room needs at least one cell")
 		}
 	}
-	return ExtrasOf(move).Validate()
+	return cmp.Or(checkAssetFields(move), ExtrasOf(move).Validate())
 }
 
 // appCallByte is the first byte of a call that names an application, whose fields differ from those of any other call.
@@ -199,11 +217,19 @@ func (m BuyRoom) write(w *wire.Writer) { w.B32(m.App); m.Room.write(w) }
 func readRoom(r *wire.Reader) Room { return Room{r.U64(), r.U64()} }
 
 func (c Call) writeAppCall(w *wire.Writer) {
+	if !c.InAsset.Asset.IsZero() || c.HasPayee() {
+		c.writeAssetCall(w)
+		return
+	}
 	w.U8(uint8(appCallByte))
+	c.writeAppFields(w)
+}
+
+func (c Call) writeAppFields(w *wire.Writer) {
 	w.B32(c.App)
 	w.U32(c.Allowance)
 	w.U64(c.Argument)
-	w.U64(c.Limit)
+	w.U64(either(c.Limit, c.InAsset).Units)
 	c.Room.write(w)
 }
 

@@ -52,8 +52,8 @@ type Outcome struct {
 	Returns   []Return // in the order of their accounts
 	Closed    *Close
 
-	// Totals after the block. Balances, stakes, what is unbonding and these three
-	// add up to the money at genesis.
+	// Totals after the block, in cents. Balances, stakes, what is unbonding and these three
+	// add up to the supply of dollars.
 	Escrow, Fees, Burnt uint64
 
 	// Standing is here so that a block's hash vouches for the state and the inboxes
@@ -70,6 +70,10 @@ type Outcome struct {
 	Stipends []Stipend // in the order of the defenders
 
 	Debts DebtChanges
+
+	// Books has those of each other asset than dollars that the block has changed, and of one more in turn, by their numbers.
+	// It has those of dollars only if their supply has changed. A payout, a refund or a debt is of its payee's asset.
+	Books []Books
 }
 
 // Charge is what a user's move cost. That depends on the ledger as the move found it,
@@ -77,7 +81,7 @@ type Outcome struct {
 type Charge struct {
 	// Fee has left circulation. It includes the tip, and the price of an account that was opened or of cells that were bought.
 	Fee uint64
-	// Debit is all that left the ledger balance of the sender, or of the buyer if the move was sold.
+	// Debit is all the cents that left the ledger balance of the sender, or of the buyer if the move was sold.
 	Debit uint64
 }
 
@@ -207,7 +211,7 @@ func bodySize(entries []Entry) int {
 func (o *Outcome) size() int {
 	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + chargeSize*len(o.Charges) +
 		payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns) + refundSize*len(o.Refunds) +
-		DebtSize*(len(o.Debts.Paid)+len(o.Debts.WrittenOff))
+		DebtSize*(len(o.Debts.Paid)+len(o.Debts.WrittenOff)) + booksSize*len(o.Books)
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -260,6 +264,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.Section(stipendsSection, o.writeStipends)
 	w.Section(conclusionsSection, o.writeConclusions)
 	w.Section(debtsSection, o.Debts.write)
+	w.Section(booksSection, o.writeBooks)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -282,7 +287,7 @@ func readOutcome(r *wire.Reader) Outcome {
 	o.Standing = ReadStanding(r)
 	r.Sections(wire.Sections{
 		refundsSection: o.readRefunds, progressSection: o.Progress.read, pipelineSection: o.readPipeline,
-		conclusionsSection: o.readConclusions, debtsSection: o.Debts.read,
+		conclusionsSection: o.readConclusions, debtsSection: o.Debts.read, booksSection: o.readBooks,
 		amendedSection: o.Amended.Read, stipendsSection: o.readStipends,
 	})
 	return o

@@ -55,7 +55,7 @@ type DebtChanges struct {
 	Oldest uint64
 	// Paid and WrittenOff are withdrawals. A refund that was owed and is paid is among the outcome's Refunds.
 	Paid, WrittenOff []Debt
-	// Sum is that of the debts after the block. It stops at the largest uint64.
+	// Sum is that of the debts in dollars after the block. It stops at the largest uint64.
 	Sum uint64
 }
 

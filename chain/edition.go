@@ -68,6 +68,8 @@ const (
 	Recalls
 	// Appendices lets a block settle and pay the epoch that it closes.
 	Appendices
+	// Assets lets the council list other assets than dollars, and lets issuers mint and burn.
+	Assets
 
 	features
 )
@@ -101,6 +103,7 @@ var firstEdition = [features]uint64{
 	Witnesses:    5,
 	SignedFees:   5,
 	Debts:        5,
+	Assets:       5,
 }
 
 // Has reports whether the edition of these constants has a feature.

@@ -12,12 +12,14 @@ func AppendMove(b []byte, m Move) []byte {
 // Size is the length of m's encoding, which is what it takes of the game lane.
 func Size(m Move) int {
 	switch m := m.(type) {
-	case Deposit, Transfer:
-		return 1 + 32 + 8
+	case Deposit:
+		return 1 + assetSize(m.InAsset) + 32 + 8
+	case Transfer:
+		return 1 + assetSize(m.InAsset) + 32 + 8
 	case Pay:
-		return 1 + 32 + 8 + 8
+		return 1 + assetSize(m.InAsset) + 32 + 8 + 8
 	case Withdraw:
-		return 1 + 32 + 8 + 4 + quoteSize*len(m.Quotes)
+		return 1 + assetSize(m.InAsset) + 32 + 8 + 4 + quoteSize*len(m.Quotes)
 	case Deploy:
 		return 1 + 4 + len(m.Image) + roomSize
 	case Claim:
@@ -35,7 +37,7 @@ func Size(m Move) int {
 // MaxSize is the longest encoding that the ledger takes of a move of this kind.
 func (k Kind) MaxSize() int {
 	switch k {
-	case KindProve, KindAmend:
+	case KindProve, KindAmend, KindListAsset, KindSetIssuer:
 		return MaxProofSize
 	case KindPiece:
 		return 1 + 4 + PieceSize
@@ -63,7 +65,7 @@ func writeMove(m Move, w *wire.Writer) {
 		call.writeAppCall(w)
 		return
 	}
-	w.U8(uint8(m.Kind()))
+	writeKind(m, w)
 	m.write(w)
 }
 
@@ -88,6 +90,18 @@ func readFields(r *wire.Reader, kind Kind) Move {
 		return Call{Allowance: r.U32(), Argument: r.U64(), Seed: r.U64()}
 	case appCallByte:
 		return readAppCall(r)
+	case assetCallByte:
+		return readAssetCall(r)
+	case inAsset | KindPay, inAsset | KindDeposit, inAsset | KindTransfer, inAsset | KindWithdraw:
+		return readInAsset(r, kind&^inAsset)
+	case KindMint:
+		return Mint{Sum: Sum{r.B32(), r.U64()}, To: r.B32()}
+	case KindBurn:
+		return Burn{Sum: Sum{r.B32(), r.U64()}}
+	case KindListAsset:
+		return ListAsset{r.U64(), ReadListing(r), readApprovals(r)}
+	case KindSetIssuer:
+		return SetIssuer{r.U64(), r.B32(), r.B32(), readApprovals(r)}
 	case KindDeploy:
 		return Deploy{string(r.Bytes()), readRoom(r)}
 	case KindRoom:
@@ -134,19 +148,24 @@ func readFields(r *wire.Reader, kind Kind) Move {
 	return nil
 }
 
-func (m Pay) write(w *wire.Writer)      { w.B32(m.To); w.U64(m.Amount); w.U64(m.MaxAccountFee) }
+func (m Pay) write(w *wire.Writer) {
+	w.B32(m.To)
+	w.U64(either(m.Amount, m.InAsset).Units)
+	w.U64(m.MaxAccountFee)
+}
+
 func (m Stake) write(w *wire.Writer)    { w.U64(m.Amount) }
 func (m Unstake) write(w *wire.Writer)  { w.U64(m.Amount) }
 func (m Rekey) write(w *wire.Writer)    { w.B32(m.Key) }
-func (m Deposit) write(w *wire.Writer)  { w.B32(m.To); w.U64(m.Amount) }
-func (m Transfer) write(w *wire.Writer) { w.B32(m.To); w.U64(m.Amount) }
+func (m Deposit) write(w *wire.Writer)  { w.B32(m.To); w.U64(either(m.Amount, m.InAsset).Units) }
+func (m Transfer) write(w *wire.Writer) { w.B32(m.To); w.U64(either(m.Amount, m.InAsset).Units) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
 func (m Split) write(w *wire.Writer)    { m.Node.Write(w); wire.WriteList(w, m.Spans, writeSpan) }
 func (m Prove) write(w *wire.Writer)    { m.Node.Write(w); w.Bytes(m.Witness) }
 
 func (m Withdraw) write(w *wire.Writer) {
 	w.B32(m.To)
-	w.U64(m.Amount)
+	w.U64(either(m.Amount, m.InAsset).Units)
 	wire.WriteList(w, m.Quotes, Quote.write)
 }
 

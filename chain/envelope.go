@@ -138,12 +138,11 @@ func (e Entry) ID(chain ID) MoveID {
 
 // writeRequest writes the move without its prices.
 func (e Entry) writeRequest(w *wire.Writer) {
-	switch kind := e.Move.Kind(); kind {
+	switch e.Move.Kind() {
 	case KindPay, KindWithdraw:
-		to, amount := Money(e.Move)
-		w.U8(uint8(kind))
-		w.B32(to)
-		w.U64(amount)
+		writeKind(e.Move, w)
+		w.B32(Recipient(e.Move).Key)
+		w.U64(SumOf(e.Move).Units)
 	default:
 		writeMove(withoutPrices(e.Move), w)
 	}

@@ -63,13 +63,14 @@ func (c Call) pieces() (messages []Message) {
 	return messages
 }
 
-// OwnMessage is given a block's messages from the first of a move's on, and returns the index of the move's own,
+// OwnMessage is given a block's messages after the last move's own, and returns the index of the next move's own,
 // which is its last. That one bears its verdict. The move's kind must be a message.
 func OwnMessage(messages []Message, move Move) int {
-	if messages[0].Type() == abi.Block {
-		return int(Slots(move))
+	added := 0 // by the ledger, and so no part of any move's slots
+	for messages[added].Type() == abi.Open || messages[added].Type() == abi.Block {
+		added++
 	}
-	return int(Slots(move)) - 1
+	return added + int(Slots(move)) - 1
 }
 
 // Type is abi.Deposit, abi.Call or the like. The rest of Kind is the length of a piece, or the number of an application.
@@ -89,7 +90,7 @@ func (m Message) IsData() bool { return m.Type() == abi.Data }
 // Fuelled reports whether a message is part of a move whose kind is Fuelled.
 func (m Message) Fuelled() bool {
 	switch m.Type() {
-	case abi.Call, abi.Data, abi.Code, abi.Constants, abi.Deploy, abi.Room:
+	case abi.Call, abi.Data, abi.Code, abi.Constants, abi.Deploy, abi.Room, abi.Payee:
 		return true
 	}
 	return false

@@ -35,7 +35,7 @@ type Move interface {
 // Kind is the first byte of a move's encoding.
 type Kind uint8
 
-// The users' lane holds the kinds before KindClaim, deployments and purchases of room.
+// The users' lane holds the kinds before KindClaim, deployments, purchases of room, mints and burns.
 // The game lane holds those from KindClaim to KindPayPage. The rest take no slot in a block.
 const (
 	KindPay Kind = iota + 1
@@ -63,26 +63,32 @@ const (
 	KindResume
 	KindRelist
 	KindAppendix
+	KindMint
+	KindBurn
+	KindListAsset
+	KindSetIssuer
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
 	"roll", "agreement", "amend", "piece", "hold", "deploy", "room", "tally", "settlement",
-	"outage", "resume", "relist", "appendix",
+	"outage", "resume", "relist", "appendix", "mint", "burn", "list_asset", "set_issuer",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
 // Game reports whether moves of this kind serve the game, and so are no user's and have no charge.
-func (k Kind) Game() bool { return k >= KindClaim && !k.Fuelled() }
+func (k Kind) Game() bool { return k >= KindClaim && !k.Fuelled() && k != KindMint && k != KindBurn }
 
 // Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
 func (k Kind) Leaders() bool {
 	return k == KindRoll || k == KindAgreement || k == KindHold || k == KindTally || k == KindSettlement || k == KindAppendix || k.Witnessing()
 }
 
-// Amending reports whether moves of this kind announce terms, or supply their image. A block holds at most one.
-func (k Kind) Amending() bool { return k == KindAmend || k == KindPiece }
+// Amending reports whether moves of this kind announce terms, supply their image, or change the list of assets. A block holds at most one.
+func (k Kind) Amending() bool {
+	return k == KindAmend || k == KindPiece || k == KindListAsset || k == KindSetIssuer
+}
 
 // Message reports whether a move of this kind puts a message in the inbox.
 func (k Kind) Message() bool { return k >= KindDeposit && k <= KindWithdraw || k.Fuelled() }
@@ -98,6 +104,7 @@ type Pay struct {
 	// tip it is signed, but is no part of the move's id, so it is safe to raise.
 	MaxAccountFee uint64
 	Tag           Tag
+	InAsset       Sum `json:",omitzero"` // It takes the place of Amount if the asset is not dollars. See WithSum.
 }
 
 // Stake moves money into the sender's seat, taking a seat if need be. It takes first
@@ -125,6 +132,7 @@ type Deposit struct {
 	Amount        uint64
 	MaxAccountFee uint64 // Unless it is 0, the move opens To's account as a Pay does.
 	Tag           Tag
+	InAsset       Sum `json:",omitzero"` // It takes the place of Amount if the asset is not dollars. See WithSum.
 }
 
 // Transfer moves money within Kestrel.
@@ -133,6 +141,7 @@ type Transfer struct {
 	Amount        uint64
 	MaxAccountFee uint64 // Unless it is 0, the move opens To's account as a Pay does.
 	Tag           Tag
+	InAsset       Sum `json:",omitzero"` // It takes the place of Amount if the asset is not dollars. See WithSum.
 }
 
 // Withdraw takes the sender's money out of Kestrel, to be paid to To on the ledger.
@@ -145,6 +154,7 @@ type Withdraw struct {
 	// Unless MaxAccountFee is 0, the move opens To's account as a Pay does. It is then not free, and if it is sold, the account comes out of the price.
 	MaxAccountFee uint64
 	Tag           Tag
+	InAsset       Sum `json:",omitzero"` // It takes the place of Amount if the asset is not dollars. See WithSum.
 }
 
 // Call runs an application in Kestrel for at most Allowance steps.
@@ -159,6 +169,11 @@ type Call struct {
 	App   AppID
 	Limit uint64 // the most that the application may take from the caller's balance in Kestrel
 	Room  Room   // It is bought first, in one more such message, and stays bought if the call fails.
+
+	InAsset Sum `json:",omitzero"` // It takes the place of Limit if the asset is not dollars. See WithSum.
+	// Payee is an account for the application to pay. The ledger looks up its index, and passes that in one more such message.
+	Payee         Holder `json:",omitzero"`
+	MaxAccountFee uint64 `json:",omitzero"` // Unless it is 0, the move opens the payee's account as a Pay does.
 }
 
 // UnitSteps is the allowance that a call to a raw guest gets for one fee.
@@ -168,7 +183,11 @@ const UnitSteps = 1 << 20
 func Slots(move Move) uint64 {
 	switch m := move.(type) {
 	case Call:
-		return 1 + DataMessages(m) + min(m.Room.Cells, 1)
+		slots := 1 + DataMessages(m) + min(m.Room.Cells, 1)
+		if m.HasPayee() {
+			slots++
+		}
+		return slots
 	case Deploy:
 		return 1 + m.image().PieceCount()
 	}
@@ -200,24 +219,13 @@ func Units(move Move) uint64 {
 	return max(1, ceilDiv(uint64(call.Allowance), unit)) + Slots(call) - 1
 }
 
-// Money is the recipient and the amount that a move names. Either is zero if
-// its kind has none.
-func Money(move Move) (to Key, amount uint64) {
-	switch m := move.(type) {
-	case Pay:
-		return m.To, m.Amount
-	case Deposit:
-		return m.To, m.Amount
-	case Transfer:
-		return m.To, m.Amount
-	case Withdraw:
-		return m.To, m.Amount
-	case Stake:
-		return Key{}, m.Amount
-	case Unstake:
-		return Key{}, m.Amount
+// Money is the recipient and the cents that a move names. Either is zero if its kind has none, and the cents are 0 if it is
+// of another asset. Recipient and SumOf answer for any asset.
+func Money(move Move) (to Key, cents uint64) {
+	if move.Kind() == KindCall {
+		return Key{}, 0
 	}
-	return Key{}, 0
+	return Recipient(move).Key, SumOf(move).Cents()
 }
 
 // Claim asserts an epoch's history, and so its end state. Like a Split, it

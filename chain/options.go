@@ -48,7 +48,11 @@ func ExtrasOf(move Move) Extras {
 	case Withdraw:
 		return Extras{Tag: m.Tag, MaxAccountFee: m.MaxAccountFee}
 	case Call:
-		return Extras{Data: m.Data}
+		return Extras{Data: m.Data, MaxAccountFee: m.MaxAccountFee}
+	case Mint:
+		return Extras{Tag: m.Tag, MaxAccountFee: m.MaxAccountFee}
+	case Burn:
+		return Extras{Tag: m.Tag}
 	}
 	return Extras{}
 }
@@ -69,7 +73,15 @@ func (x Extras) On(move Move) Move {
 		m.Tag, m.MaxAccountFee = x.Tag, x.MaxAccountFee
 		return m
 	case Call:
-		m.Data = x.Data
+		if m.Data = x.Data; m.HasPayee() {
+			m.MaxAccountFee = x.MaxAccountFee
+		}
+		return m
+	case Mint:
+		m.Tag, m.MaxAccountFee = x.Tag, x.MaxAccountFee
+		return m
+	case Burn:
+		m.Tag = x.Tag
 		return m
 	}
 	return move

@@ -59,6 +59,14 @@ const (
 	UnknownApplication
 	HeapFull
 	RoomTooDear
+	UnknownAsset
+	NotIssuer
+	MintingStopped
+	OverSupply
+	SymbolTaken
+	AssetsFull
+	ListingTooSoon
+	DollarsOnly
 )
 
 type reasonText struct{ name, meaning string }
@@ -99,9 +107,9 @@ var reasons = []reasonText{
 	ReferenceForgotten: {"reference_forgotten", "the ledger's memory does not reach another try of this payment, which may have been made"},
 	UnknownBlock:       {"unknown_block", "the move was signed after a block that this chain does not have, as before a restore"},
 	NotFree:            {"not_free", "the move was signed as free, and would cost a fee"},
-	NotEnabled:         {"not_enabled", "under the kernel, a call must name an application; until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account; a custom guest that was not approved for data gets it only once it is installed again with --call-data, and one that takes data for a call gets none"},
+	NotEnabled:         {"not_enabled", "under the kernel, a call must name an application; assets, mints and burns need rules 5; until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account; a custom guest that was not approved for data gets it only once it is installed again with --call-data, and one that takes data for a call gets none"},
 
-	WrongSerial:  {"wrong_serial", "the amendment is not the next one; it has been announced already, or another has"},
+	WrongSerial:  {"wrong_serial", "the amendment or the change to the assets is not the next one; it has been announced already, or another has"},
 	NoQuorum:     {"no_quorum", "the amendment lacks a quorum of the council, or has a signature that is not a member's"},
 	BadTerms:     {"bad_terms", "the terms are unsafe, change what is fixed, or follow others than those in force; kestrel amend show says which"},
 	UnknownRules: {"unknown_rules", "the terms need a later release than this replica's"},
@@ -116,6 +124,15 @@ var reasons = []reasonText{
 	UnknownApplication: {"unknown_application", "no application with that id is deployed on this chain"},
 	HeapFull:           {"heap_full", "the kernel has fewer cells left than the move would buy"},
 	RoomTooDear:        {"room_too_dear", "the cells cost more than the move allows; send it again with a higher limit"},
+
+	UnknownAsset:   {"unknown_asset", "no asset with that id is listed on this chain"},
+	NotIssuer:      {"not_issuer", "only the asset's issuer may mint or burn it"},
+	MintingStopped: {"minting_stopped", "the council has stopped the asset's minting, or its new issuer's notice is still running"},
+	OverSupply:     {"over_supply", "there would be more than 2^55 of the asset's smallest units"},
+	SymbolTaken:    {"symbol_taken", "an asset with that symbol is listed already"},
+	AssetsFull:     {"assets_full", "no more assets can be listed"},
+	ListingTooSoon: {"listing_too_soon", "16 assets have been listed within a day; send it again later"},
+	DollarsOnly:    {"dollars_only", "only a withdrawal of dollars can be sold for a fast exit; send it with no quotes"},
 }
 
 func (r Reason) text() reasonText {

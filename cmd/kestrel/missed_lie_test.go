@@ -35,7 +35,7 @@ func TestNodesThatMissedALieNeitherBuyNorAnswerBeforeTheyFindIt(t *testing.T) {
 	term.chain.Validators[0].Kill()
 	g, err := genesisdir.Read(filepath.Join(term.dir, setup.GenesisDir))
 	must(t, err)
-	start, _, err := machine.Genesis(g.Guest, g.Balances())
+	start, _, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	must(t, err)
 	const thief, loot = 100, 200
 	lie := start.Clone()
@@ -139,7 +139,7 @@ func TestNodesWithEmptyDisksFindALieThatWonLongAgo(t *testing.T) {
 	watcher.Kill()
 	g, err := genesisdir.Read(filepath.Join(term.dir, setup.GenesisDir))
 	must(t, err)
-	start, _, err := machine.Genesis(g.Guest, g.Balances())
+	start, _, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	must(t, err)
 	lie := start.Clone()
 	lie.Write(abi.Balances+8*100, []byte{200})

@@ -17,6 +17,8 @@ package abi
 //	Deploy | app<<KindBits                               cells of room
 //	Room   | app<<KindBits                               cells of room
 //	Block                   accounts opened              the height      the time, in Unix milliseconds
+//	Open                                     the purse   its asset
+//	Payee                                    the account
 //
 // A call's allowance is its fuel, and that of each other message is BasicAllowance.
 const (
@@ -25,7 +27,12 @@ const (
 	Deploy    = 8  // make an application of the pieces that came just before, in the same epoch
 	Room      = 9  // let an application's storage take more cells
 	Block     = 10 // what calls see from now on, in later epochs too; they can pay only the accounts that are opened
+	Open      = 11 // a new account is a purse: it holds another asset than dollars, and starts empty
+	Payee     = 12 // the account that the next call asks its application to pay
 )
+
+// MaxAssets counts dollars, which are asset 0.
+const MaxAssets = 512
 
 // Statuses that only a kernel's calls have. A call to a number that no application has is Invalid.
 const (
@@ -52,8 +59,10 @@ const (
 	HeapCells = (HeapEnd-Heap)/CellSize - 1 // The first cell stays zero.
 )
 
-// The kernel's tables. It leaves Scratch unused.
+// The kernel's tables.
 const (
+	// AssetOf has a uint16 for each account: the number of its asset. It takes the first half of Scratch, and the rest is unused.
+	AssetOf = Scratch
 	// Report tells more of the last call than its Result. Package appabi has the layout.
 	Report = Result + 8 + MaxResult
 	// KernelState holds the heap's end, and the last Block message.

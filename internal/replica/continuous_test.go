@@ -73,7 +73,7 @@ func newStream(t *testing.T, changes ...func(*chain.Constants)) *stream {
 		g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(i), Stake: c.Bond * (1 + 15*min(i, 1))})
 	}
 	must(t, g.Finalize())
-	start, program, err := machine.Genesis(g.Guest, g.Balances())
+	start, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	must(t, err)
 	g.Start, g.Program = start.Root(), program
 

@@ -55,7 +55,7 @@ func newDuel(t *testing.T) *duel {
 		g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(i), Stake: c.Bond * uint64(min(1+i*duelLiesEach, duelLiesEach))})
 	}
 	must(t, g.Finalize())
-	start, program, err := machine.Genesis(g.Guest, g.Balances())
+	start, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	must(t, err)
 	g.Start, g.Program = start.Root(), program
 

@@ -23,7 +23,11 @@ type Founding struct {
 	OwnerFunds uint64            // what each of those has on the ledger, for fees and tips
 	Stake      uint64            // Each validator stakes this, or one bond if that is more.
 	Others     []genesis.Founder // such as the attackers of a drill
-	Providers  []genesis.Account // they come last
+	Providers  []genesis.Account // they come after those
+
+	Assets []chain.Listing
+	Issuer chain.Key         // of dollars, if they have one
+	Purses []genesis.Account // they come last
 }
 
 // Genesis loads the guest, and returns the finalized genesis.
@@ -41,8 +45,8 @@ func (f Founding) Genesis() (*genesis.Genesis, error) {
 	for _, a := range f.Others {
 		add(a.Account, a.Stake, chain.Key{})
 	}
-	g.Accounts = append(g.Accounts, f.Providers...)
-	state, program, err := machine.Genesis(f.Guest, g.Balances())
+	g.Accounts, g.Assets, g.Issuer = append(append(g.Accounts, f.Providers...), f.Purses...), f.Assets, f.Issuer
+	state, program, err := machine.Genesis(f.Guest, g.Balances(), g.AssetTable()...)
 	if err != nil {
 		return nil, fmt.Errorf("loading the guest: %w", err)
 	}

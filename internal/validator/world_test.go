@@ -98,7 +98,7 @@ func newWorldOf(t *testing.T, program []byte, changes ...func(*chain.Constants))
 		}
 	}
 	var err error
-	w.state, g.Program, err = machine.Genesis(g.Guest, g.Balances())
+	w.state, g.Program, err = machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	w.must(err)
 	g.Start = w.state.Root()
 	w.must(g.Finalize())

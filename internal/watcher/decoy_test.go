@@ -125,7 +125,7 @@ func newJudgedWorld(t *testing.T) *world {
 		Accounts: []genesis.Account{{Key: alice, Ledger: 1000, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
 	}}
 	var err error
-	w.start, w.genesis.Program, err = machine.Genesis(w.genesis.Guest, w.genesis.Balances())
+	w.start, w.genesis.Program, err = machine.Genesis(w.genesis.Guest, w.genesis.Balances(), w.genesis.AssetTable()...)
 	w.must(err)
 	w.genesis.Start = w.start.Root()
 	w.must(w.genesis.Finalize())

@@ -53,7 +53,7 @@ func newWorldOf(t *testing.T, program []byte, changes ...func(*chain.Constants))
 		Accounts: []genesis.Account{{Key: alice, Ledger: 1000, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
 	}}
 	var err error
-	w.start, w.genesis.Program, err = machine.Genesis(program, w.genesis.Balances())
+	w.start, w.genesis.Program, err = machine.Genesis(program, w.genesis.Balances(), w.genesis.AssetTable()...)
 	w.must(err)
 	w.genesis.Start = w.start.Root()
 	w.must(w.genesis.Finalize())

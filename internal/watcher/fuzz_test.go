@@ -96,7 +96,7 @@ func newBrawl(t *testing.T, seed uint64) *brawl {
 	if seed%3 == 0 {
 		g.Accounts[honest].Ledger, g.Accounts[brawlers-1].Kestrel = math.MaxUint64/2-1e7, math.MaxUint64/2-1e7
 	}
-	start, program, err := machine.Genesis(g.Guest, g.Balances())
+	start, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	b.must(err)
 	g.Program, g.Start = program, start.Root()
 	b.genesis, b.crowd = g, 10+b.IntN(30)

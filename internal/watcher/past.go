@@ -92,7 +92,7 @@ func firstStateIn(dir string) (*machine.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	first, _, err := machine.Genesis(g.Guest, g.Balances())
+	first, _, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	if err == nil && first.Root() != g.Start {
 		err = errors.New("the guest and the accounts do not give it")
 	}

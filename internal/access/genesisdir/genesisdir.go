@@ -111,7 +111,7 @@ func Zip(to io.Writer, dir string) error {
 // may be large, since a list of files, or JSON, can take a hundred times its size to parse.
 const (
 	// MaxZipped holds the most accounts that there can be, and a guest of over 100 MiB.
-	MaxZipped = abi.MaxAccounts*genesis.AccountSize + 128<<20
+	MaxZipped = abi.MaxAccounts*genesis.MaxAccountSize + 128<<20
 
 	maxListing      = 8 << 10
 	maxManifestText = 4 * genesis.MaxManifest // It is indented.
@@ -234,7 +234,7 @@ func readAll(dir fs.FS) (*genesis.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	accounts, digest, err := readAccounts(dir)
+	accounts, digest, err := readAccounts(dir, g.AccountSize())
 	if err != nil {
 		return nil, err
 	}
@@ -245,7 +245,7 @@ func readAll(dir fs.FS) (*genesis.Genesis, error) {
 	return g, g.Validate()
 }
 
-func readAccounts(dir fs.FS) ([]genesis.Account, chain.Hash, error) {
+func readAccounts(dir fs.FS, size int) ([]genesis.Account, chain.Hash, error) {
 	f, err := dir.Open(accountsFile)
 	if err != nil {
 		return nil, chain.Hash{}, err
@@ -257,13 +257,14 @@ func readAccounts(dir fs.FS) ([]genesis.Account, chain.Hash, error) {
 	}
 	digest := sha256.New()
 	r := bufio.NewReaderSize(io.TeeReader(f, digest), 1<<20)
-	accounts := make([]genesis.Account, min(info.Size()/genesis.AccountSize, abi.MaxAccounts))
-	var b [genesis.AccountSize]byte
+	accounts := make([]genesis.Account, min(info.Size()/int64(size), abi.MaxAccounts))
+	var b [genesis.MaxAccountSize]byte
 	for i := range accounts {
-		if _, err := io.ReadFull(r, b[:]); err != nil {
+		if _, err := io.ReadFull(r, b[:size]); err != nil {
 			return nil, chain.Hash{}, fmt.Errorf("reading %s: %w", accountsFile, err)
 		}
-		accounts[i] = genesis.Account{Key: chain.Key(b[:]), Ledger: binary.LittleEndian.Uint64(b[32:]), Kestrel: binary.LittleEndian.Uint64(b[40:])}
+		le := binary.LittleEndian
+		accounts[i] = genesis.Account{Key: chain.Key(b[:]), Ledger: le.Uint64(b[32:]), Kestrel: le.Uint64(b[40:]), Asset: chain.AssetNumber(le.Uint16(b[48:]))}
 	}
 	return accounts, chain.Hash(digest.Sum(nil)), nil
 }

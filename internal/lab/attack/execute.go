@@ -43,7 +43,7 @@ func newExecutor(g *genesis.Genesis, thief chain.Key, cores int) (executor, erro
 	x.first = g.Terms()
 	x.terms = terms.NewCache(x.first, nil)
 	var err error
-	x.state, _, err = machine.Genesis(g.Guest, g.Balances())
+	x.state, _, err = machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	return x, err
 }
 

@@ -94,7 +94,7 @@ func newWorld(t *testing.T, c chain.Constants, groups ...Group) *world {
 		away: func(uint64) bool { return false }, flooded: func(int) bool { return false }, onBlock: func(*chain.Block) {},
 		truths: map[uint64]*truth{}, inFlight: map[chain.Node]bool{},
 	}
-	state, program, err := machine.Genesis(g.Guest, g.Balances())
+	state, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	w.must(err)
 	g.Start, g.Program = state.Root(), program
 	w.must(g.Finalize())

@@ -71,7 +71,7 @@ func newStage(t *testing.T) *stage {
 	for who := range people {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: key(who), Ledger: 5000, Kestrel: 100})
 	}
-	start, program, err := machine.Genesis(g.Guest, g.Balances())
+	start, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	must(t, err)
 	g.Program, g.Start = program, start.Root()
 	must(t, g.Finalize())

@@ -94,7 +94,7 @@ func outlast(t *testing.T, c chain.Constants, commit time.Duration, control bool
 		g.Accounts = append(g.Accounts, genesis.Account{Key: chain.Key{2, byte(i), byte(i >> 8)}, Kestrel: 100})
 		g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(i), Stake: c.Bond * min(1+c.ClaimQuota*uint64(i), c.ClaimQuota)})
 	}
-	start, program, err := machine.Genesis(g.Guest, g.Balances())
+	start, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	check(err)
 	g.Start, g.Program = start.Root(), program
 	l, err := ledger.New(g, judge.Check)

@@ -62,7 +62,7 @@ func keepBooks(t *testing.T, r *rand.Rand, counts map[string]int) {
 		a := genesis.Account{Key: userKey(i), Ledger: oneOf[uint64](r, 0, 900, 1<<59), Kestrel: oneOf[uint64](r, 0, 900, 1<<59)}
 		g.Accounts, supply = append(g.Accounts, a), supply+a.Ledger+a.Kestrel
 	}
-	state, program, err := machine.Genesis(g.Guest, g.Balances())
+	state, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	check(err)
 	g.Start, g.Program = state.Root(), program
 	check(g.Finalize())

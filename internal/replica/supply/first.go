@@ -18,7 +18,7 @@ type firstState struct {
 }
 
 func (f *firstState) make(g *genesis.Genesis) error {
-	m, err := image.Genesis(g.Guest, g.Balances())
+	m, err := image.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	if err != nil {
 		return fmt.Errorf("loading the guest: %w", err)
 	}

@@ -5,6 +5,7 @@ package genesis
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,9 @@ type Genesis struct {
 	Trial bool `json:"trial,omitzero"`
 	// NoData says that the guest was not approved for data in its calls, though the edition has that.
 	NoData bool `json:"no_data,omitzero"`
+	// Assets are listed from the start, with the numbers from 1. Issuer, unless it is zero, may mint and burn dollars.
+	Assets []chain.Listing `json:"assets,omitempty"`
+	Issuer chain.Key       `json:"issuer,omitzero"`
 
 	// Finalize sets these.
 	GuestDigest    chain.Hash `json:"guest_digest"`
@@ -44,10 +48,20 @@ type Account struct {
 	Key     chain.Key
 	Ledger  uint64
 	Kestrel uint64 // backed by the escrow
+	// Unless Asset is 0, the account is a purse of that asset. Its key needs a dollar account before it.
+	Asset chain.AssetNumber
 }
 
+// MaxAccountSize is the length of one account in EncodeAccounts, if the genesis lists assets.
+const MaxAccountSize = 32 + 8 + 8 + 2
+
 // AccountSize is the length of one account in EncodeAccounts.
-const AccountSize = 48
+func (g *Genesis) AccountSize() int {
+	if len(g.Assets) == 0 {
+		return MaxAccountSize - 2
+	}
+	return MaxAccountSize
+}
 
 // Founder is an account to be put in a genesis, with a seat if it has a stake.
 type Founder struct {
@@ -140,7 +154,7 @@ func (g *Genesis) Validate() error {
 	}
 	seated := map[chain.Account]bool{}
 	for _, s := range g.Seats {
-		if int(s.Account) >= len(g.Accounts) || seated[s.Account] || s.Stake < g.Constants.Bond {
+		if int(s.Account) >= len(g.Accounts) || g.Accounts[s.Account].Asset != 0 || seated[s.Account] || s.Stake < g.Constants.Bond {
 			return fmt.Errorf("the seat of account %d needs an account of its own and a bond", s.Account)
 		}
 		if s.Playing != (chain.Key{}) && s.Playing.SmallOrder() {
@@ -153,22 +167,27 @@ func (g *Genesis) Validate() error {
 		if a.Key.SmallOrder() {
 			return fmt.Errorf("anyone can sign for the key of account %d, %s", i, a.Key)
 		}
-		add(a.Ledger)
-		add(a.Kestrel)
+		if a.Asset == 0 {
+			add(a.Ledger)
+			add(a.Kestrel)
+		}
 	}
 	if overflow != 0 {
 		return errors.New("the money at genesis does not fit in 64 bits")
 	}
-	return nil
+	return g.checkAssets()
 }
 
 // EncodeAccounts returns the bytes that AccountsDigest pins.
 func (g *Genesis) EncodeAccounts() []byte {
-	w := make(wire.Writer, 0, AccountSize*len(g.Accounts))
+	w := make(wire.Writer, 0, g.AccountSize()*len(g.Accounts))
 	for _, a := range g.Accounts {
 		w.B32(a.Key)
 		w.U64(a.Ledger)
 		w.U64(a.Kestrel)
+		if len(g.Assets) > 0 {
+			w = binary.LittleEndian.AppendUint16(w, uint16(a.Asset))
+		}
 	}
 	return w
 }

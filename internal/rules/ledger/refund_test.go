@@ -28,7 +28,7 @@ func newRefunding(t *testing.T, elf []byte) *refunding { return newRefundingOn(t
 func newRefundingOn(t *testing.T, c chain.Constants, elf []byte) *refunding {
 	r := &refunding{world: newWorld(t, c), t: t}
 	var err error
-	r.state, r.program, err = machine.Genesis(elf, r.genesis.Balances())
+	r.state, r.program, err = machine.Genesis(elf, r.genesis.Balances(), r.genesis.AssetTable()...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -36,8 +37,8 @@ type Segment struct {
 // sp at the end of memory, and everything else zero.
 func Load(file []byte) (*Image, error) { return load(file, abi.MemoryEnd) }
 
-// Genesis is the first state of a chain: its guest, loaded, and a balance for each account.
-func Genesis(file []byte, balances []uint64) (*Image, error) {
+// Genesis is the first state of a chain: its guest, loaded, a balance for each account, and their assets if any is a purse.
+func Genesis(file []byte, balances []uint64, assets ...chain.AssetNumber) (*Image, error) {
 	if len(balances) > abi.MaxAccounts {
 		return nil, fmt.Errorf("%d accounts, but the machine holds %d", len(balances), abi.MaxAccounts)
 	}
@@ -54,6 +55,13 @@ func Genesis(file []byte, balances []uint64) (*Image, error) {
 		table = binary.LittleEndian.AppendUint64(table, balance)
 	}
 	m.Segments = append(m.Segments, Segment{abi.Balances, table})
+	if len(assets) > 0 {
+		table = make([]byte, 0, 2*len(assets))
+		for _, asset := range assets {
+			table = binary.LittleEndian.AppendUint16(table, uint16(asset))
+		}
+		m.Segments = append(m.Segments, Segment{abi.AssetOf, table})
+	}
 	return m, nil
 }
 

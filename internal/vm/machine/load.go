@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 )
@@ -9,8 +10,8 @@ import (
 func Load(file []byte) (*State, trace.Program, error) { return stateOf(image.Load(file)) }
 
 // Genesis is the first state of a chain; see image.Genesis.
-func Genesis(file []byte, balances []uint64) (*State, trace.Program, error) {
-	return stateOf(image.Genesis(file, balances))
+func Genesis(file []byte, balances []uint64, assets ...chain.AssetNumber) (*State, trace.Program, error) {
+	return stateOf(image.Genesis(file, balances, assets...))
 }
 
 func stateOf(m *image.Image, err error) (*State, trace.Program, error) {

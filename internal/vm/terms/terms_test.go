@@ -47,7 +47,7 @@ func newWorld(t *testing.T) (*world, *machine.State) {
 		Seats:    []genesis.Seat{{Account: 0, Stake: 100}, {Account: 1, Stake: 1000}},
 	}
 	w := &world{T: t, inboxes: map[uint64][]chain.Hash{}}
-	start, program, err := machine.Genesis(g.Guest, g.Balances())
+	start, program, err := machine.Genesis(g.Guest, g.Balances(), g.AssetTable()...)
 	w.check(err)
 	g.Program, g.Start = program, start.Root()
 	w.check(g.Finalize())
