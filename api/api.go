@@ -218,7 +218,7 @@ func (m *Move) AsksWholeStake() bool {
 	return m.GetKind() == chain.KindUnstake.String() && m.GetAmount() == chain.WholeStake
 }
 
-// Sum is the money that the move names, or 0 if it names none.
+// Sum is the cents that the move names, or 0 if it names none. Value answers for any asset.
 func (m *Move) Sum() uint64 {
 	if m.AsksWholeStake() {
 		return 0
@@ -239,10 +239,10 @@ func (e *Event) Judge(account chain.Key, verdict *VerdictResponse) {
 	}
 	transfer := e.Kind == EventKind_EVENT_KIND_TRANSFER
 	if e.Move.To == account.String() && (transfer || e.Kind == EventKind_EVENT_KIND_DEPOSIT) {
-		e.Received = e.Move.Amount
+		e.SetReceived(e.Move.Value().Units)
 	}
 	if e.Move.Sender == account.String() && (transfer || e.Kind == EventKind_EVENT_KIND_WITHDRAWAL) {
-		e.Sent = e.Move.Amount
+		e.SetSent(e.Move.Value().Units)
 	}
 }
 

@@ -46,6 +46,8 @@ const (
 	LedgerAccountProcedure = "/kestrel.v1.Ledger/Account"
 	// LedgerApplicationProcedure is the fully-qualified name of the Ledger's Application RPC.
 	LedgerApplicationProcedure = "/kestrel.v1.Ledger/Application"
+	// LedgerAssetsProcedure is the fully-qualified name of the Ledger's Assets RPC.
+	LedgerAssetsProcedure = "/kestrel.v1.Ledger/Assets"
 	// LedgerSeatsProcedure is the fully-qualified name of the Ledger's Seats RPC.
 	LedgerSeatsProcedure = "/kestrel.v1.Ledger/Seats"
 	// LedgerDebtsProcedure is the fully-qualified name of the Ledger's Debts RPC.
@@ -92,6 +94,8 @@ type LedgerClient interface {
 	Account(context.Context, *AccountRequest) (*AccountResponse, error)
 	// Application reads what the ledger knows of an application. Only a watcher knows its storage and its money.
 	Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error)
+	// Assets lists dollars and the assets that the council has listed, with their issuers and their totals.
+	Assets(context.Context, *AssetsRequest) (*AssetsResponse, error)
 	// Seats lists the validators.
 	Seats(context.Context, *SeatsRequest) (*SeatsResponse, error)
 	// Debts says what the escrow owes and cannot yet pay, and to whom.
@@ -171,6 +175,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			httpClient,
 			baseURL+LedgerApplicationProcedure,
 			connect.WithSchema(ledgerMethods.ByName("Application")),
+			connect.WithClientOptions(opts...),
+		),
+		assets: connect.NewClient[AssetsRequest, AssetsResponse](
+			httpClient,
+			baseURL+LedgerAssetsProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Assets")),
 			connect.WithClientOptions(opts...),
 		),
 		seats: connect.NewClient[SeatsRequest, SeatsResponse](
@@ -257,6 +267,7 @@ type ledgerClient struct {
 	replica     *connect.Client[ReplicaRequest, ReplicaResponse]
 	account     *connect.Client[AccountRequest, AccountResponse]
 	application *connect.Client[ApplicationRequest, ApplicationResponse]
+	assets      *connect.Client[AssetsRequest, AssetsResponse]
 	seats       *connect.Client[SeatsRequest, SeatsResponse]
 	debts       *connect.Client[DebtsRequest, DebtsResponse]
 	epoch       *connect.Client[EpochRequest, EpochResponse]
@@ -324,6 +335,15 @@ func (c *ledgerClient) Account(ctx context.Context, req *AccountRequest) (*Accou
 // Application calls kestrel.v1.Ledger.Application.
 func (c *ledgerClient) Application(ctx context.Context, req *ApplicationRequest) (*ApplicationResponse, error) {
 	response, err := c.application.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Assets calls kestrel.v1.Ledger.Assets.
+func (c *ledgerClient) Assets(ctx context.Context, req *AssetsRequest) (*AssetsResponse, error) {
+	response, err := c.assets.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -458,6 +478,8 @@ type LedgerHandler interface {
 	Account(context.Context, *AccountRequest) (*AccountResponse, error)
 	// Application reads what the ledger knows of an application. Only a watcher knows its storage and its money.
 	Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error)
+	// Assets lists dollars and the assets that the council has listed, with their issuers and their totals.
+	Assets(context.Context, *AssetsRequest) (*AssetsResponse, error)
 	// Seats lists the validators.
 	Seats(context.Context, *SeatsRequest) (*SeatsResponse, error)
 	// Debts says what the escrow owes and cannot yet pay, and to whom.
@@ -533,6 +555,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		LedgerApplicationProcedure,
 		svc.Application,
 		connect.WithSchema(ledgerMethods.ByName("Application")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerAssetsHandler := connect.NewUnaryHandlerSimple(
+		LedgerAssetsProcedure,
+		svc.Assets,
+		connect.WithSchema(ledgerMethods.ByName("Assets")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerSeatsHandler := connect.NewUnaryHandlerSimple(
@@ -623,6 +651,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerAccountHandler.ServeHTTP(w, r)
 		case LedgerApplicationProcedure:
 			ledgerApplicationHandler.ServeHTTP(w, r)
+		case LedgerAssetsProcedure:
+			ledgerAssetsHandler.ServeHTTP(w, r)
 		case LedgerSeatsProcedure:
 			ledgerSeatsHandler.ServeHTTP(w, r)
 		case LedgerDebtsProcedure:
@@ -682,6 +712,10 @@ func (UnimplementedLedgerHandler) Account(context.Context, *AccountRequest) (*Ac
 
 func (UnimplementedLedgerHandler) Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Application is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Assets(context.Context, *AssetsRequest) (*AssetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Assets is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Seats(context.Context, *SeatsRequest) (*SeatsResponse, error) {

@@ -25,7 +25,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\n" +
-	"kestrel.v1\x1a\x15ledger_accounts.proto\x1a\x12ledger_chain.proto\x1a\x13ledger_common.proto\x1a\x13ledger_epochs.proto\x1a\x11ledger_feed.proto\x1a\x12ledger_moves.proto\x1a\x15ledger_receipts.proto\x1a\x14ledger_replica.proto\x1a\x18ledger_withdrawals.proto2\x81\n" +
+	"kestrel.v1\x1a\x15ledger_accounts.proto\x1a\x13ledger_assets.proto\x1a\x12ledger_chain.proto\x1a\x13ledger_common.proto\x1a\x13ledger_epochs.proto\x1a\x11ledger_feed.proto\x1a\x12ledger_moves.proto\x1a\x15ledger_receipts.proto\x1a\x14ledger_replica.proto\x1a\x18ledger_withdrawals.proto2\xc2\n" +
 	"\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
@@ -34,7 +34,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12B\n" +
 	"\aReplica\x12\x1a.kestrel.v1.ReplicaRequest\x1a\x1b.kestrel.v1.ReplicaResponse\x12B\n" +
 	"\aAccount\x12\x1a.kestrel.v1.AccountRequest\x1a\x1b.kestrel.v1.AccountResponse\x12N\n" +
-	"\vApplication\x12\x1e.kestrel.v1.ApplicationRequest\x1a\x1f.kestrel.v1.ApplicationResponse\x12<\n" +
+	"\vApplication\x12\x1e.kestrel.v1.ApplicationRequest\x1a\x1f.kestrel.v1.ApplicationResponse\x12?\n" +
+	"\x06Assets\x12\x19.kestrel.v1.AssetsRequest\x1a\x1a.kestrel.v1.AssetsResponse\x12<\n" +
 	"\x05Seats\x12\x18.kestrel.v1.SeatsRequest\x1a\x19.kestrel.v1.SeatsResponse\x12<\n" +
 	"\x05Debts\x12\x18.kestrel.v1.DebtsRequest\x1a\x19.kestrel.v1.DebtsResponse\x12<\n" +
 	"\x05Epoch\x12\x18.kestrel.v1.EpochRequest\x1a\x19.kestrel.v1.EpochResponse\x129\n" +
@@ -47,7 +48,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x12B\n" +
 	"\aHistory\x12\x1a.kestrel.v1.HistoryRequest\x1a\x1b.kestrel.v1.HistoryResponse\x12?\n" +
 	"\x06Attest\x12\x19.kestrel.v1.AttestRequest\x1a\x1a.kestrel.v1.AttestResponse\x12<\n" +
-	"\x05Rates\x12\x18.kestrel.v1.RatesRequest\x1a\x19.kestrel.v1.RatesResponseB'Z%github.com/kestrel-bridge/kestrel/apiP\x00P\x01P\x02P\x03P\x04P\x05P\x06P\aP\bb\x06proto3"
+	"\x05Rates\x12\x18.kestrel.v1.RatesRequest\x1a\x19.kestrel.v1.RatesResponseB'Z%github.com/kestrel-bridge/kestrel/apiP\x00P\x01P\x02P\x03P\x04P\x05P\x06P\aP\bP\tb\x06proto3"
 
 var file_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),       // 0: kestrel.v1.SubmitRequest
@@ -57,37 +58,39 @@ var file_ledger_proto_goTypes = []any{
 	(*ReplicaRequest)(nil),      // 4: kestrel.v1.ReplicaRequest
 	(*AccountRequest)(nil),      // 5: kestrel.v1.AccountRequest
 	(*ApplicationRequest)(nil),  // 6: kestrel.v1.ApplicationRequest
-	(*SeatsRequest)(nil),        // 7: kestrel.v1.SeatsRequest
-	(*DebtsRequest)(nil),        // 8: kestrel.v1.DebtsRequest
-	(*EpochRequest)(nil),        // 9: kestrel.v1.EpochRequest
-	(*GameRequest)(nil),         // 10: kestrel.v1.GameRequest
-	(*MoveRequest)(nil),         // 11: kestrel.v1.MoveRequest
-	(*LookupRequest)(nil),       // 12: kestrel.v1.LookupRequest
-	(*WithdrawalRequest)(nil),   // 13: kestrel.v1.WithdrawalRequest
-	(*WithdrawalsRequest)(nil),  // 14: kestrel.v1.WithdrawalsRequest
-	(*FeedRequest)(nil),         // 15: kestrel.v1.FeedRequest
-	(*HistoryRequest)(nil),      // 16: kestrel.v1.HistoryRequest
-	(*AttestRequest)(nil),       // 17: kestrel.v1.AttestRequest
-	(*RatesRequest)(nil),        // 18: kestrel.v1.RatesRequest
-	(*SubmitResponse)(nil),      // 19: kestrel.v1.SubmitResponse
-	(*SubmitBatchResponse)(nil), // 20: kestrel.v1.SubmitBatchResponse
-	(*FollowResponse)(nil),      // 21: kestrel.v1.FollowResponse
-	(*StatusResponse)(nil),      // 22: kestrel.v1.StatusResponse
-	(*ReplicaResponse)(nil),     // 23: kestrel.v1.ReplicaResponse
-	(*AccountResponse)(nil),     // 24: kestrel.v1.AccountResponse
-	(*ApplicationResponse)(nil), // 25: kestrel.v1.ApplicationResponse
-	(*SeatsResponse)(nil),       // 26: kestrel.v1.SeatsResponse
-	(*DebtsResponse)(nil),       // 27: kestrel.v1.DebtsResponse
-	(*EpochResponse)(nil),       // 28: kestrel.v1.EpochResponse
-	(*GameResponse)(nil),        // 29: kestrel.v1.GameResponse
-	(*MoveResponse)(nil),        // 30: kestrel.v1.MoveResponse
-	(*LookupResponse)(nil),      // 31: kestrel.v1.LookupResponse
-	(*WithdrawalResponse)(nil),  // 32: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsResponse)(nil), // 33: kestrel.v1.WithdrawalsResponse
-	(*FeedResponse)(nil),        // 34: kestrel.v1.FeedResponse
-	(*HistoryResponse)(nil),     // 35: kestrel.v1.HistoryResponse
-	(*AttestResponse)(nil),      // 36: kestrel.v1.AttestResponse
-	(*RatesResponse)(nil),       // 37: kestrel.v1.RatesResponse
+	(*AssetsRequest)(nil),       // 7: kestrel.v1.AssetsRequest
+	(*SeatsRequest)(nil),        // 8: kestrel.v1.SeatsRequest
+	(*DebtsRequest)(nil),        // 9: kestrel.v1.DebtsRequest
+	(*EpochRequest)(nil),        // 10: kestrel.v1.EpochRequest
+	(*GameRequest)(nil),         // 11: kestrel.v1.GameRequest
+	(*MoveRequest)(nil),         // 12: kestrel.v1.MoveRequest
+	(*LookupRequest)(nil),       // 13: kestrel.v1.LookupRequest
+	(*WithdrawalRequest)(nil),   // 14: kestrel.v1.WithdrawalRequest
+	(*WithdrawalsRequest)(nil),  // 15: kestrel.v1.WithdrawalsRequest
+	(*FeedRequest)(nil),         // 16: kestrel.v1.FeedRequest
+	(*HistoryRequest)(nil),      // 17: kestrel.v1.HistoryRequest
+	(*AttestRequest)(nil),       // 18: kestrel.v1.AttestRequest
+	(*RatesRequest)(nil),        // 19: kestrel.v1.RatesRequest
+	(*SubmitResponse)(nil),      // 20: kestrel.v1.SubmitResponse
+	(*SubmitBatchResponse)(nil), // 21: kestrel.v1.SubmitBatchResponse
+	(*FollowResponse)(nil),      // 22: kestrel.v1.FollowResponse
+	(*StatusResponse)(nil),      // 23: kestrel.v1.StatusResponse
+	(*ReplicaResponse)(nil),     // 24: kestrel.v1.ReplicaResponse
+	(*AccountResponse)(nil),     // 25: kestrel.v1.AccountResponse
+	(*ApplicationResponse)(nil), // 26: kestrel.v1.ApplicationResponse
+	(*AssetsResponse)(nil),      // 27: kestrel.v1.AssetsResponse
+	(*SeatsResponse)(nil),       // 28: kestrel.v1.SeatsResponse
+	(*DebtsResponse)(nil),       // 29: kestrel.v1.DebtsResponse
+	(*EpochResponse)(nil),       // 30: kestrel.v1.EpochResponse
+	(*GameResponse)(nil),        // 31: kestrel.v1.GameResponse
+	(*MoveResponse)(nil),        // 32: kestrel.v1.MoveResponse
+	(*LookupResponse)(nil),      // 33: kestrel.v1.LookupResponse
+	(*WithdrawalResponse)(nil),  // 34: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsResponse)(nil), // 35: kestrel.v1.WithdrawalsResponse
+	(*FeedResponse)(nil),        // 36: kestrel.v1.FeedResponse
+	(*HistoryResponse)(nil),     // 37: kestrel.v1.HistoryResponse
+	(*AttestResponse)(nil),      // 38: kestrel.v1.AttestResponse
+	(*RatesResponse)(nil),       // 39: kestrel.v1.RatesResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
@@ -97,39 +100,41 @@ var file_ledger_proto_depIdxs = []int32{
 	4,  // 4: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
 	5,  // 5: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
 	6,  // 6: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
-	7,  // 7: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	8,  // 8: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
-	9,  // 9: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	10, // 10: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	11, // 11: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	12, // 12: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	13, // 13: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	14, // 14: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	15, // 15: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	16, // 16: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	17, // 17: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	18, // 18: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	19, // 19: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	20, // 20: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	21, // 21: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	22, // 22: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	23, // 23: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	24, // 24: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	25, // 25: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
-	26, // 26: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	27, // 27: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
-	28, // 28: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	29, // 29: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	30, // 30: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	31, // 31: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 32: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	33, // 33: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	34, // 34: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	35, // 35: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	36, // 36: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	37, // 37: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	19, // [19:38] is the sub-list for method output_type
-	0,  // [0:19] is the sub-list for method input_type
+	7,  // 7: kestrel.v1.Ledger.Assets:input_type -> kestrel.v1.AssetsRequest
+	8,  // 8: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	9,  // 9: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
+	10, // 10: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	11, // 11: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	12, // 12: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	13, // 13: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	14, // 14: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	15, // 15: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	16, // 16: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	17, // 17: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	18, // 18: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	19, // 19: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	20, // 20: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	21, // 21: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	22, // 22: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	23, // 23: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	24, // 24: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	25, // 25: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	26, // 26: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	27, // 27: kestrel.v1.Ledger.Assets:output_type -> kestrel.v1.AssetsResponse
+	28, // 28: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	29, // 29: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
+	30, // 30: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	31, // 31: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	32, // 32: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	33, // 33: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	34, // 34: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	35, // 35: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	36, // 36: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	37, // 37: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	38, // 38: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	39, // 39: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	20, // [20:40] is the sub-list for method output_type
+	0,  // [0:20] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -141,6 +146,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_ledger_accounts_proto_init()
+	file_ledger_assets_proto_init()
 	file_ledger_chain_proto_init()
 	file_ledger_common_proto_init()
 	file_ledger_epochs_proto_init()

@@ -29,7 +29,11 @@ type AccountRequest struct {
 	//
 	//	*AccountRequest_Key
 	//	*AccountRequest_Index
-	By            isAccountRequest_By `protobuf_oneof:"by"`
+	By isAccountRequest_By `protobuf_oneof:"by"`
+	// With a key: an id or a symbol, for its purse of that asset. One that is not listed fails with "invalid_argument".
+	Asset string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	// Also list all the purses of the account's key.
+	Purses        bool `protobuf:"varint,101,opt,name=purses,proto3" json:"purses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +93,20 @@ func (x *AccountRequest) GetIndex() uint32 {
 	return 0
 }
 
+func (x *AccountRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *AccountRequest) GetPurses() bool {
+	if x != nil {
+		return x.Purses
+	}
+	return false
+}
+
 type isAccountRequest_By interface {
 	isAccountRequest_By()
 }
@@ -106,9 +124,13 @@ func (*AccountRequest_Key) isAccountRequest_By() {}
 func (*AccountRequest_Index) isAccountRequest_By() {}
 
 type AccountResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Account       *Account               `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Height  uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Account *Account               `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The asset that was asked for. It is unset for dollars.
+	Asset *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	// If they were asked for, by their assets' numbers.
+	Purses        []*Account `protobuf:"bytes,101,rep,name=purses,proto3" json:"purses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +179,20 @@ func (x *AccountResponse) GetAccount() *Account {
 	return nil
 }
 
+func (x *AccountResponse) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *AccountResponse) GetPurses() []*Account {
+	if x != nil {
+		return x.Purses
+	}
+	return nil
+}
+
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -169,8 +205,11 @@ type Account struct {
 	// What it has paid as a provider, for the withdrawals of epochs that are not yet paid in full.
 	Exposure uint64 `protobuf:"varint,6,opt,name=exposure,proto3" json:"exposure,omitempty"`
 	// What has left its seat and is not yet in its balance, and the block that will put it there.
-	Unbonding     uint64 `protobuf:"varint,7,opt,name=unbonding,proto3" json:"unbonding,omitempty"`
-	UnbondingDue  uint64 `protobuf:"varint,8,opt,name=unbonding_due,json=unbondingDue,proto3" json:"unbonding_due,omitempty"`
+	Unbonding    uint64 `protobuf:"varint,7,opt,name=unbonding,proto3" json:"unbonding,omitempty"`
+	UnbondingDue uint64 `protobuf:"varint,8,opt,name=unbonding_due,json=unbondingDue,proto3" json:"unbonding_due,omitempty"`
+	// Set for a purse, which is a key's account of another asset. Its ledger balance is then in units.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	Units         uint64        `protobuf:"varint,101,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +296,20 @@ func (x *Account) GetUnbonding() uint64 {
 func (x *Account) GetUnbondingDue() uint64 {
 	if x != nil {
 		return x.UnbondingDue
+	}
+	return 0
+}
+
+func (x *Account) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Account) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
 	}
 	return 0
 }
@@ -733,7 +786,9 @@ func (x *SeatsResponse) GetSeats() []*Seat {
 }
 
 type DebtsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An id or a symbol, for another asset than dollars. One that is not listed fails with "invalid_argument".
+	Asset         string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +823,13 @@ func (*DebtsRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_accounts_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *DebtsRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 // A debt is a withdrawal or a refund that was proved when the escrow could not pay it. Sums stop at 2^64 - 1.
 type DebtsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -777,8 +839,12 @@ type DebtsResponse struct {
 	// The least top-up after which they are all paid.
 	Lacking uint64 `protobuf:"varint,4,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// The 256 who are owed most, in that order, and whether there are others.
-	Creditors     []*Creditor `protobuf:"bytes,5,rep,name=creditors,proto3" json:"creditors,omitempty"`
-	More          bool        `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	Creditors []*Creditor `protobuf:"bytes,5,rep,name=creditors,proto3" json:"creditors,omitempty"`
+	More      bool        `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// The asset that was asked for. It is unset for dollars.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	SumUnits      uint64        `protobuf:"varint,101,opt,name=sum_units,json=sumUnits,proto3" json:"sum_units,omitempty"`
+	LackingUnits  uint64        `protobuf:"varint,102,opt,name=lacking_units,json=lackingUnits,proto3" json:"lacking_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,11 +921,34 @@ func (x *DebtsResponse) GetMore() bool {
 	return false
 }
 
+func (x *DebtsResponse) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *DebtsResponse) GetSumUnits() uint64 {
+	if x != nil {
+		return x.SumUnits
+	}
+	return 0
+}
+
+func (x *DebtsResponse) GetLackingUnits() uint64 {
+	if x != nil {
+		return x.LackingUnits
+	}
+	return 0
+}
+
 type Creditor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	Sum           uint64                 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Count uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sum   uint64                 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// In place of sum, if the answer has an asset.
+	Units         uint64 `protobuf:"varint,100,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,19 +1004,30 @@ func (x *Creditor) GetSum() uint64 {
 	return 0
 }
 
+func (x *Creditor) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 var File_ledger_accounts_proto protoreflect.FileDescriptor
 
 const file_ledger_accounts_proto_rawDesc = "" +
 	"\n" +
 	"\x15ledger_accounts.proto\x12\n" +
-	"kestrel.v1\"B\n" +
+	"kestrel.v1\x1a\x13ledger_common.proto\"p\n" +
 	"\x0eAccountRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
-	"\x05index\x18\x02 \x01(\rH\x00R\x05indexB\x04\n" +
-	"\x02by\"X\n" +
+	"\x05index\x18\x02 \x01(\rH\x00R\x05index\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05asset\x12\x16\n" +
+	"\x06purses\x18e \x01(\bR\x06pursesB\x04\n" +
+	"\x02by\"\xb5\x01\n" +
 	"\x0fAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
-	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\"\xf9\x01\n" +
+	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12+\n" +
+	"\x06purses\x18e \x03(\v2\x13.kestrel.v1.AccountR\x06purses\"\xbf\x02\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
@@ -936,7 +1036,9 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\x12\x1a\n" +
 	"\bexposure\x18\x06 \x01(\x04R\bexposure\x12\x1c\n" +
 	"\tunbonding\x18\a \x01(\x04R\tunbonding\x12#\n" +
-	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\xab\x03\n" +
+	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
+	"\x05units\x18e \x01(\x04R\x05units\"\xab\x03\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -974,19 +1076,24 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\fSeatsRequest\"O\n" +
 	"\rSeatsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
-	"\x05seats\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\x05seats\"\x0e\n" +
-	"\fDebtsRequest\"\xb1\x01\n" +
+	"\x05seats\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\x05seats\"$\n" +
+	"\fDebtsRequest\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05asset\"\xa3\x02\n" +
 	"\rDebtsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x04R\x03sum\x12\x18\n" +
 	"\alacking\x18\x04 \x01(\x04R\alacking\x122\n" +
 	"\tcreditors\x18\x05 \x03(\v2\x14.kestrel.v1.CreditorR\tcreditors\x12\x12\n" +
-	"\x04more\x18\x06 \x01(\bR\x04more\"D\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x1b\n" +
+	"\tsum_units\x18e \x01(\x04R\bsumUnits\x12#\n" +
+	"\rlacking_units\x18f \x01(\x04R\flackingUnits\"Z\n" +
 	"\bCreditor\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x04R\x03sumB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\x03sum\x18\x03 \x01(\x04R\x03sum\x12\x14\n" +
+	"\x05units\x18d \x01(\x04R\x05unitsB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_ledger_accounts_proto_rawDescOnce sync.Once
@@ -1014,18 +1121,23 @@ var file_ledger_accounts_proto_goTypes = []any{
 	(*DebtsRequest)(nil),        // 9: kestrel.v1.DebtsRequest
 	(*DebtsResponse)(nil),       // 10: kestrel.v1.DebtsResponse
 	(*Creditor)(nil),            // 11: kestrel.v1.Creditor
+	(*Denomination)(nil),        // 12: kestrel.v1.Denomination
 }
 var file_ledger_accounts_proto_depIdxs = []int32{
 	2,  // 0: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	3,  // 1: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	6,  // 2: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
-	3,  // 3: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	11, // 4: kestrel.v1.DebtsResponse.creditors:type_name -> kestrel.v1.Creditor
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 1: kestrel.v1.AccountResponse.asset:type_name -> kestrel.v1.Denomination
+	2,  // 2: kestrel.v1.AccountResponse.purses:type_name -> kestrel.v1.Account
+	3,  // 3: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	12, // 4: kestrel.v1.Account.asset:type_name -> kestrel.v1.Denomination
+	6,  // 5: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
+	3,  // 6: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	11, // 7: kestrel.v1.DebtsResponse.creditors:type_name -> kestrel.v1.Creditor
+	12, // 8: kestrel.v1.DebtsResponse.asset:type_name -> kestrel.v1.Denomination
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ledger_accounts_proto_init() }
@@ -1033,6 +1145,7 @@ func file_ledger_accounts_proto_init() {
 	if File_ledger_accounts_proto != nil {
 		return
 	}
+	file_ledger_common_proto_init()
 	file_ledger_accounts_proto_msgTypes[0].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),

@@ -237,6 +237,8 @@ type StatusResponse struct {
 	// Under the kernel: how many applications there are, and how many cells of its heap are sold, which sets the price of the next.
 	Applications uint32 `protobuf:"varint,90,opt,name=applications,proto3" json:"applications,omitempty"`
 	CellsSold    uint64 `protobuf:"varint,91,opt,name=cells_sold,json=cellsSold,proto3" json:"cells_sold,omitempty"`
+	// How many other assets than dollars are listed. The sums and the alarm here are of dollars alone; see Assets.
+	Assets uint32 `protobuf:"varint,100,opt,name=assets,proto3" json:"assets,omitempty"`
 	// Unset unless the chain is continuous, and of edition 5 or later.
 	Witnessing    *Witnessing `protobuf:"bytes,120,opt,name=witnessing,proto3" json:"witnessing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -465,6 +467,13 @@ func (x *StatusResponse) GetApplications() uint32 {
 func (x *StatusResponse) GetCellsSold() uint64 {
 	if x != nil {
 		return x.CellsSold
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetAssets() uint32 {
+	if x != nil {
+		return x.Assets
 	}
 	return 0
 }
@@ -1201,7 +1210,7 @@ const file_ledger_chain_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xd7\a\n" +
+	"\rStatusRequest\"\xef\a\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -1235,7 +1244,8 @@ const file_ledger_chain_proto_rawDesc = "" +
 	"amendments\x12\"\n" +
 	"\fapplications\x18Z \x01(\rR\fapplications\x12\x1d\n" +
 	"\n" +
-	"cells_sold\x18[ \x01(\x04R\tcellsSold\x126\n" +
+	"cells_sold\x18[ \x01(\x04R\tcellsSold\x12\x16\n" +
+	"\x06assets\x18d \x01(\rR\x06assets\x126\n" +
 	"\n" +
 	"witnessing\x18x \x01(\v2\x16.kestrel.v1.WitnessingR\n" +
 	"witnessing\"\x80\x02\n" +

@@ -204,6 +204,71 @@ func (x *Moment) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+// Denomination names another asset than dollars, and says how to show it.
+//
+// A field that holds cents never holds anything else. Where a message's `asset` is set, those of its
+// sums are 0, and the fields whose names end in "units" take their places. Fees and tips are always cents.
+type Denomination struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Symbol string                 `protobuf:"bytes,2,opt,name=symbol,proto3" json:"symbol,omitempty"`
+	// So many digits of a number of units follow the point.
+	Decimals      uint32 `protobuf:"varint,3,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Denomination) Reset() {
+	*x = Denomination{}
+	mi := &file_ledger_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Denomination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Denomination) ProtoMessage() {}
+
+func (x *Denomination) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Denomination.ProtoReflect.Descriptor instead.
+func (*Denomination) Descriptor() ([]byte, []int) {
+	return file_ledger_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Denomination) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Denomination) GetSymbol() string {
+	if x != nil {
+		return x.Symbol
+	}
+	return ""
+}
+
+func (x *Denomination) GetDecimals() uint32 {
+	if x != nil {
+		return x.Decimals
+	}
+	return 0
+}
+
 var File_ledger_common_proto protoreflect.FileDescriptor
 
 const file_ledger_common_proto_rawDesc = "" +
@@ -216,7 +281,11 @@ const file_ledger_common_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\"P\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time*\x8f\x01\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"R\n" +
+	"\fDenomination\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
+	"\bdecimals\x18\x03 \x01(\rR\bdecimals*\x8f\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTAGE_SAVED\x10\x01\x12\x11\n" +
@@ -240,15 +309,16 @@ func file_ledger_common_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_common_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ledger_common_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_ledger_common_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(*MessageID)(nil),             // 1: kestrel.v1.MessageID
 	(*Moment)(nil),                // 2: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 3: google.protobuf.Timestamp
+	(*Denomination)(nil),          // 3: kestrel.v1.Denomination
+	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
 }
 var file_ledger_common_proto_depIdxs = []int32{
-	3, // 0: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	4, // 0: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -267,7 +337,7 @@ func file_ledger_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_common_proto_rawDesc), len(file_ledger_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,23 +47,29 @@ const (
 	EventKind_EVENT_KIND_ADJUSTMENT EventKind = 10
 	// An application emitted events in a call. It has no move and no money, and only that application's feed lists it.
 	EventKind_EVENT_KIND_EMISSION EventKind = 90
+	// The asset's issuer made money on the ledger, and the account is the issuer's or the recipient's.
+	EventKind_EVENT_KIND_MINT EventKind = 100
+	// The account is the issuer's, which destroyed some of its own ledger balance.
+	EventKind_EVENT_KIND_BURN EventKind = 101
 )
 
 // Enum value maps for EventKind.
 var (
 	EventKind_name = map[int32]string{
-		0:  "EVENT_KIND_UNSPECIFIED",
-		1:  "EVENT_KIND_PAYMENT",
-		2:  "EVENT_KIND_DEPOSIT",
-		3:  "EVENT_KIND_TRANSFER",
-		4:  "EVENT_KIND_WITHDRAWAL",
-		5:  "EVENT_KIND_SALE",
-		6:  "EVENT_KIND_PAYOUT",
-		7:  "EVENT_KIND_OTHER",
-		8:  "EVENT_KIND_RETURN",
-		9:  "EVENT_KIND_REFUND",
-		10: "EVENT_KIND_ADJUSTMENT",
-		90: "EVENT_KIND_EMISSION",
+		0:   "EVENT_KIND_UNSPECIFIED",
+		1:   "EVENT_KIND_PAYMENT",
+		2:   "EVENT_KIND_DEPOSIT",
+		3:   "EVENT_KIND_TRANSFER",
+		4:   "EVENT_KIND_WITHDRAWAL",
+		5:   "EVENT_KIND_SALE",
+		6:   "EVENT_KIND_PAYOUT",
+		7:   "EVENT_KIND_OTHER",
+		8:   "EVENT_KIND_RETURN",
+		9:   "EVENT_KIND_REFUND",
+		10:  "EVENT_KIND_ADJUSTMENT",
+		90:  "EVENT_KIND_EMISSION",
+		100: "EVENT_KIND_MINT",
+		101: "EVENT_KIND_BURN",
 	}
 	EventKind_value = map[string]int32{
 		"EVENT_KIND_UNSPECIFIED": 0,
@@ -78,6 +84,8 @@ var (
 		"EVENT_KIND_REFUND":      9,
 		"EVENT_KIND_ADJUSTMENT":  10,
 		"EVENT_KIND_EMISSION":    90,
+		"EVENT_KIND_MINT":        100,
+		"EVENT_KIND_BURN":        101,
 	}
 )
 
@@ -405,7 +413,10 @@ type FeedRequest struct {
 	Cursor      string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	NewestFirst bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	// Only for a watcher: an application's id in place of the key. The feed then lists its emissions.
-	App           string `protobuf:"bytes,90,opt,name=app,proto3" json:"app,omitempty"`
+	App string `protobuf:"bytes,90,opt,name=app,proto3" json:"app,omitempty"`
+	// An id or a symbol, for the feed of the key's purse of that asset. One that is not listed fails with "invalid_argument".
+	// A feed is of one asset. The fee of a move in another is in the sender's feed of dollars, as EVENT_KIND_OTHER.
+	Asset         string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +486,13 @@ func (x *FeedRequest) GetApp() string {
 	return ""
 }
 
+func (x *FeedRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 type FeedResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -497,7 +515,9 @@ type FeedResponse struct {
 	// Oldest first, the same as cursor.
 	Resume string `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
 	// The eras of the kept blocks, oldest first. A watcher makes the cursors of its adjustments from this.
-	Stretches     []*Stretch `protobuf:"bytes,10,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	Stretches []*Stretch `protobuf:"bytes,10,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	// The asset that was asked for. It is unset for dollars.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +622,13 @@ func (x *FeedResponse) GetStretches() []*Stretch {
 	return nil
 }
 
+func (x *FeedResponse) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
 // Stretch is the blocks from one height up to the next stretch.
 type Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -680,9 +707,15 @@ type Event struct {
 	// The same as cursor.
 	Resume string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	// A watcher sets it under the kernel: for an accepted call, for an adjustment that one call made, and for an emission.
-	AppCall       *AppCall `protobuf:"bytes,90,opt,name=app_call,json=appCall,proto3" json:"app_call,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppCall *AppCall `protobuf:"bytes,90,opt,name=app_call,json=appCall,proto3" json:"app_call,omitempty"`
+	// Set in the feed of a purse. These four then take the places of received, sent, ledger_in and ledger_out.
+	Asset          *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	ReceivedUnits  uint64        `protobuf:"varint,101,opt,name=received_units,json=receivedUnits,proto3" json:"received_units,omitempty"`
+	SentUnits      uint64        `protobuf:"varint,102,opt,name=sent_units,json=sentUnits,proto3" json:"sent_units,omitempty"`
+	LedgerInUnits  uint64        `protobuf:"varint,103,opt,name=ledger_in_units,json=ledgerInUnits,proto3" json:"ledger_in_units,omitempty"`
+	LedgerOutUnits uint64        `protobuf:"varint,104,opt,name=ledger_out_units,json=ledgerOutUnits,proto3" json:"ledger_out_units,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -790,6 +823,41 @@ func (x *Event) GetAppCall() *AppCall {
 		return x.AppCall
 	}
 	return nil
+}
+
+func (x *Event) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Event) GetReceivedUnits() uint64 {
+	if x != nil {
+		return x.ReceivedUnits
+	}
+	return 0
+}
+
+func (x *Event) GetSentUnits() uint64 {
+	if x != nil {
+		return x.SentUnits
+	}
+	return 0
+}
+
+func (x *Event) GetLedgerInUnits() uint64 {
+	if x != nil {
+		return x.LedgerInUnits
+	}
+	return 0
+}
+
+func (x *Event) GetLedgerOutUnits() uint64 {
+	if x != nil {
+		return x.LedgerOutUnits
+	}
+	return 0
 }
 
 // AppCall is an application's part in an event. It is a watcher's word.
@@ -1032,13 +1100,14 @@ const file_ledger_feed_proto_rawDesc = "" +
 	"\aback_to\x18\x01 \x01(\tR\x06backTo\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x10\n" +
-	"\x0eOlderElsewhere\"\x82\x01\n" +
+	"\x0eOlderElsewhere\"\x98\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
 	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\x10\n" +
-	"\x03app\x18Z \x01(\tR\x03app\"\xbc\x02\n" +
+	"\x03app\x18Z \x01(\tR\x03app\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05asset\"\xec\x02\n" +
 	"\fFeedResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
 	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
@@ -1050,10 +1119,11 @@ const file_ledger_feed_proto_rawDesc = "" +
 	"\x0folder_elsewhere\x18\b \x01(\bR\x0eolderElsewhere\x12\x16\n" +
 	"\x06resume\x18\t \x01(\tR\x06resume\x121\n" +
 	"\tstretches\x18\n" +
-	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\"=\n" +
+	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\"=\n" +
 	"\aStretch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\x04R\x03eraJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xff\x02\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03eraJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xc7\x04\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
@@ -1067,7 +1137,13 @@ const file_ledger_feed_proto_rawDesc = "" +
 	"ledger_out\x18\t \x01(\x04R\tledgerOut\x12\x16\n" +
 	"\x06resume\x18\n" +
 	" \x01(\tR\x06resume\x12.\n" +
-	"\bapp_call\x18Z \x01(\v2\x13.kestrel.v1.AppCallR\aappCall\"\xc3\x01\n" +
+	"\bapp_call\x18Z \x01(\v2\x13.kestrel.v1.AppCallR\aappCall\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12%\n" +
+	"\x0ereceived_units\x18e \x01(\x04R\rreceivedUnits\x12\x1d\n" +
+	"\n" +
+	"sent_units\x18f \x01(\x04R\tsentUnits\x12&\n" +
+	"\x0fledger_in_units\x18g \x01(\x04R\rledgerInUnits\x12(\n" +
+	"\x10ledger_out_units\x18h \x01(\x04R\x0eledgerOutUnits\"\xc3\x01\n" +
 	"\aAppCall\x12\x10\n" +
 	"\x03app\x18\x01 \x01(\tR\x03app\x12/\n" +
 	"\amessage\x18\x02 \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\x12\x1b\n" +
@@ -1084,7 +1160,7 @@ const file_ledger_feed_proto_rawDesc = "" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x1a\n" +
 	"\brefunded\x18\x05 \x01(\bR\brefunded\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost*\xaf\x02\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost*\xd9\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12EVENT_KIND_PAYMENT\x10\x01\x12\x16\n" +
@@ -1098,7 +1174,9 @@ const file_ledger_feed_proto_rawDesc = "" +
 	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
 	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
 	"\x12\x17\n" +
-	"\x13EVENT_KIND_EMISSION\x10ZB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\x13EVENT_KIND_EMISSION\x10Z\x12\x13\n" +
+	"\x0fEVENT_KIND_MINT\x10d\x12\x13\n" +
+	"\x0fEVENT_KIND_BURN\x10eB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_ledger_feed_proto_rawDescOnce sync.Once
@@ -1128,26 +1206,29 @@ var file_ledger_feed_proto_goTypes = []any{
 	(*AppCall)(nil),         // 10: kestrel.v1.AppCall
 	(*AppEvent)(nil),        // 11: kestrel.v1.AppEvent
 	(*VerdictResponse)(nil), // 12: kestrel.v1.VerdictResponse
-	(*Moment)(nil),          // 13: kestrel.v1.Moment
-	(*Move)(nil),            // 14: kestrel.v1.Move
-	(*MessageID)(nil),       // 15: kestrel.v1.MessageID
+	(*Denomination)(nil),    // 13: kestrel.v1.Denomination
+	(*Moment)(nil),          // 14: kestrel.v1.Moment
+	(*Move)(nil),            // 15: kestrel.v1.Move
+	(*MessageID)(nil),       // 16: kestrel.v1.MessageID
 }
 var file_ledger_feed_proto_depIdxs = []int32{
 	3,  // 0: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
 	9,  // 1: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
 	8,  // 2: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
-	0,  // 3: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	13, // 4: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	14, // 5: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	12, // 6: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	10, // 7: kestrel.v1.Event.app_call:type_name -> kestrel.v1.AppCall
-	15, // 8: kestrel.v1.AppCall.message:type_name -> kestrel.v1.MessageID
-	11, // 9: kestrel.v1.AppCall.events:type_name -> kestrel.v1.AppEvent
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 3: kestrel.v1.FeedResponse.asset:type_name -> kestrel.v1.Denomination
+	0,  // 4: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	14, // 5: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	15, // 6: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	12, // 7: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	10, // 8: kestrel.v1.Event.app_call:type_name -> kestrel.v1.AppCall
+	13, // 9: kestrel.v1.Event.asset:type_name -> kestrel.v1.Denomination
+	16, // 10: kestrel.v1.AppCall.message:type_name -> kestrel.v1.MessageID
+	11, // 11: kestrel.v1.AppCall.events:type_name -> kestrel.v1.AppEvent
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ledger_feed_proto_init() }

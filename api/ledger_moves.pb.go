@@ -433,8 +433,10 @@ type LookupRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender string                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	// Their hashes, as in MoveRequest.
-	References    []string `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
-	Keys          []string `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	References []string `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
+	Keys       []string `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// An id or a symbol, to learn which of the keys have no purse of that asset. One that is not listed fails with "invalid_argument".
+	Asset         string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *LookupRequest) GetKeys() []string {
 	return nil
 }
 
+func (x *LookupRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 type LookupResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -499,9 +508,13 @@ type LookupResponse struct {
 	UnknownKeys []string `protobuf:"bytes,3,rep,name=unknown_keys,json=unknownKeys,proto3" json:"unknown_keys,omitempty"`
 	// Earlier releases derived a replacement's reference from the id of the move that it replaced. If that
 	// move is old, and may have been pruned, this has the replacement's reference under its own. Look that up too.
-	Replaced      map[string]string `protobuf:"bytes,4,rep,name=replaced,proto3" json:"replaced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replaced map[string]string `protobuf:"bytes,4,rep,name=replaced,proto3" json:"replaced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The asset that was asked for. It is unset for dollars.
+	Asset *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	// Those that have no purse of it. Paying one opens a purse, and also a dollar account if it is among unknown_keys.
+	KeysWithoutPurse []string `protobuf:"bytes,101,rep,name=keys_without_purse,json=keysWithoutPurse,proto3" json:"keys_without_purse,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -562,10 +575,24 @@ func (x *LookupResponse) GetReplaced() map[string]string {
 	return nil
 }
 
+func (x *LookupResponse) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetKeysWithoutPurse() []string {
+	if x != nil {
+		return x.KeysWithoutPurse
+	}
+	return nil
+}
+
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Such as "pay", "deposit", "transfer", "withdraw", "call", "deploy", "room" or "pay_page".
+	// Such as "pay", "deposit", "transfer", "withdraw", "call", "deploy", "room", "mint", "burn" or "pay_page".
 	Kind   string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Sender string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	// If its kind has them.
@@ -600,7 +627,14 @@ type Move struct {
 	// The most that a call let the application take from its sender. Only a watcher's Feed says what it took.
 	Limit uint64 `protobuf:"varint,91,opt,name=limit,proto3" json:"limit,omitempty"`
 	// How many cells of the kernel's heap the move bought. The fee includes their price.
-	Cells         uint64 `protobuf:"varint,92,opt,name=cells,proto3" json:"cells,omitempty"`
+	Cells uint64 `protobuf:"varint,92,opt,name=cells,proto3" json:"cells,omitempty"`
+	// Set if its amount, or a call's limit, is of another asset. Its kind then starts with "asset_", as in "asset_withdraw".
+	Asset      *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	Units      uint64        `protobuf:"varint,101,opt,name=units,proto3" json:"units,omitempty"`
+	LimitUnits uint64        `protobuf:"varint,102,opt,name=limit_units,json=limitUnits,proto3" json:"limit_units,omitempty"`
+	// Set if a call named an account for the application to pay: its key, and its asset unless that is dollars.
+	Payee         string        `protobuf:"bytes,103,opt,name=payee,proto3" json:"payee,omitempty"`
+	PayeeAsset    *Denomination `protobuf:"bytes,104,opt,name=payee_asset,json=payeeAsset,proto3" json:"payee_asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +814,41 @@ func (x *Move) GetCells() uint64 {
 		return x.Cells
 	}
 	return 0
+}
+
+func (x *Move) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Move) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *Move) GetLimitUnits() uint64 {
+	if x != nil {
+		return x.LimitUnits
+	}
+	return 0
+}
+
+func (x *Move) GetPayee() string {
+	if x != nil {
+		return x.Payee
+	}
+	return ""
+}
+
+func (x *Move) GetPayeeAsset() *Denomination {
+	if x != nil {
+		return x.PayeeAsset
+	}
+	return nil
 }
 
 // Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
@@ -1004,21 +1073,24 @@ const file_ledger_moves_proto_rawDesc = "" +
 	"\treference\x18\x04 \x01(\tR\treference\"L\n" +
 	"\fMoveResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"[\n" +
+	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"q\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x1e\n" +
 	"\n" +
 	"references\x18\x02 \x03(\tR\n" +
 	"references\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\tR\x04keys\"\xf6\x01\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05asset\"\xd4\x02\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
 	"\x05moves\x18\x02 \x03(\v2\x10.kestrel.v1.MoveR\x05moves\x12!\n" +
 	"\funknown_keys\x18\x03 \x03(\tR\vunknownKeys\x12D\n" +
-	"\breplaced\x18\x04 \x03(\v2(.kestrel.v1.LookupResponse.ReplacedEntryR\breplaced\x1a;\n" +
+	"\breplaced\x18\x04 \x03(\v2(.kestrel.v1.LookupResponse.ReplacedEntryR\breplaced\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12,\n" +
+	"\x12keys_without_purse\x18e \x03(\tR\x10keysWithoutPurse\x1a;\n" +
 	"\rReplacedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf8\x05\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -1046,7 +1118,14 @@ const file_ledger_moves_proto_rawDesc = "" +
 	"\x03tag\x18( \x01(\tR\x03tag\x12\x10\n" +
 	"\x03app\x18Z \x01(\tR\x03app\x12\x14\n" +
 	"\x05limit\x18[ \x01(\x04R\x05limit\x12\x14\n" +
-	"\x05cells\x18\\ \x01(\x04R\x05cells\"\\\n" +
+	"\x05cells\x18\\ \x01(\x04R\x05cells\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
+	"\x05units\x18e \x01(\x04R\x05units\x12\x1f\n" +
+	"\vlimit_units\x18f \x01(\x04R\n" +
+	"limitUnits\x12\x14\n" +
+	"\x05payee\x18g \x01(\tR\x05payee\x129\n" +
+	"\vpayee_asset\x18h \x01(\v2\x18.kestrel.v1.DenominationR\n" +
+	"payeeAsset\"\\\n" +
 	"\x06Refund\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.kestrel.v1.MomentR\x02at\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x10\n" +
@@ -1089,9 +1168,10 @@ var file_ledger_moves_proto_goTypes = []any{
 	(*RatesRequest)(nil),        // 11: kestrel.v1.RatesRequest
 	(*RatesResponse)(nil),       // 12: kestrel.v1.RatesResponse
 	nil,                         // 13: kestrel.v1.LookupResponse.ReplacedEntry
-	(*Moment)(nil),              // 14: kestrel.v1.Moment
-	(*MessageID)(nil),           // 15: kestrel.v1.MessageID
-	(*Withdrawal)(nil),          // 16: kestrel.v1.Withdrawal
+	(*Denomination)(nil),        // 14: kestrel.v1.Denomination
+	(*Moment)(nil),              // 15: kestrel.v1.Moment
+	(*MessageID)(nil),           // 16: kestrel.v1.MessageID
+	(*Withdrawal)(nil),          // 17: kestrel.v1.Withdrawal
 }
 var file_ledger_moves_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
@@ -1099,16 +1179,19 @@ var file_ledger_moves_proto_depIdxs = []int32{
 	9,  // 2: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
 	9,  // 3: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
 	13, // 4: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
-	14, // 5: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	15, // 6: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	16, // 7: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	10, // 8: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	14, // 9: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 5: kestrel.v1.LookupResponse.asset:type_name -> kestrel.v1.Denomination
+	15, // 6: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	16, // 7: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	17, // 8: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	10, // 9: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	14, // 10: kestrel.v1.Move.asset:type_name -> kestrel.v1.Denomination
+	14, // 11: kestrel.v1.Move.payee_asset:type_name -> kestrel.v1.Denomination
+	15, // 12: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ledger_moves_proto_init() }

@@ -32,7 +32,9 @@ type AttestRequest struct {
 	//	*AttestRequest_Account
 	About isAttestRequest_About `protobuf_oneof:"about"`
 	// Have the replica gather a majority's signatures, which make a receipt. It fails with "unavailable" if it cannot now.
-	Majority      bool `protobuf:"varint,4,opt,name=majority,proto3" json:"majority,omitempty"`
+	Majority bool `protobuf:"varint,4,opt,name=majority,proto3" json:"majority,omitempty"`
+	// With an account: an id or a symbol, for the balance of its purse of that asset.
+	Asset         string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *AttestRequest) GetMajority() bool {
 		return x.Majority
 	}
 	return false
+}
+
+func (x *AttestRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
 }
 
 type isAttestRequest_About interface {
@@ -455,12 +464,13 @@ var File_ledger_receipts_proto protoreflect.FileDescriptor
 const file_ledger_receipts_proto_rawDesc = "" +
 	"\n" +
 	"\x15ledger_receipts.proto\x12\n" +
-	"kestrel.v1\"\x80\x01\n" +
+	"kestrel.v1\"\x96\x01\n" +
 	"\rAttestRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x1c\n" +
 	"\benvelope\x18\x02 \x01(\fH\x00R\benvelope\x12\x1a\n" +
 	"\aaccount\x18\x03 \x01(\tH\x00R\aaccount\x12\x1a\n" +
-	"\bmajority\x18\x04 \x01(\bR\bmajorityB\a\n" +
+	"\bmajority\x18\x04 \x01(\bR\bmajority\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05assetB\a\n" +
 	"\x05about\"]\n" +
 	"\x0eAttestResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x123\n" +

@@ -134,7 +134,9 @@ type WithdrawalsRequest struct {
 	// At most 100, which is also what 0 means.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The id of the last withdrawal of the previous answer, to go on from there.
-	Before        string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Before string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	// An id or a symbol, for another asset than dollars. One that is not listed fails with "invalid_argument".
+	Asset         string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *WithdrawalsRequest) GetBefore() string {
 	return ""
 }
 
+func (x *WithdrawalsRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 type WithdrawalsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Height      uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -199,8 +208,10 @@ type WithdrawalsResponse struct {
 	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// As in FeedResponse.
 	OlderElsewhere bool `protobuf:"varint,5,opt,name=older_elsewhere,json=olderElsewhere,proto3" json:"older_elsewhere,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The asset that was asked for. It is unset for dollars.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WithdrawalsResponse) Reset() {
@@ -268,6 +279,13 @@ func (x *WithdrawalsResponse) GetOlderElsewhere() bool {
 	return false
 }
 
+func (x *WithdrawalsResponse) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
 type Withdrawal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -309,7 +327,10 @@ type Withdrawal struct {
 	// Until it is settled, pass this to a watcher's Verdict to learn whether it is an overdraft.
 	Message *MessageID `protobuf:"bytes,52,opt,name=message,proto3" json:"message,omitempty"`
 	// Set while it is a debt: what the escrow owes at its place, and has not paid. Its stage is then "confirmed", and it is delayed.
-	Owed          *Payout `protobuf:"bytes,53,opt,name=owed,proto3" json:"owed,omitempty"`
+	Owed *Payout `protobuf:"bytes,53,opt,name=owed,proto3" json:"owed,omitempty"`
+	// Set for another asset than dollars. The amount is then in units.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	Units         uint64        `protobuf:"varint,101,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,11 +519,28 @@ func (x *Withdrawal) GetOwed() *Payout {
 	return nil
 }
 
+func (x *Withdrawal) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 // Payout is money from the escrow to an account on the ledger.
 type Payout struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	To     string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Amount uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Set for another asset than dollars. The amount is then in units.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	Units         uint64        `protobuf:"varint,101,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +585,20 @@ func (x *Payout) GetTo() string {
 func (x *Payout) GetAmount() uint64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *Payout) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Payout) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
 	}
 	return 0
 }
@@ -628,17 +680,19 @@ const file_ledger_withdrawals_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
 	"\n" +
 	"withdrawal\x18\x02 \x01(\v2\x16.kestrel.v1.WithdrawalR\n" +
-	"withdrawal\"T\n" +
+	"withdrawal\"j\n" +
 	"\x12WithdrawalsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\tR\x06before\"\xba\x01\n" +
+	"\x06before\x18\x03 \x01(\tR\x06before\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05asset\"\xea\x01\n" +
 	"\x13WithdrawalsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12'\n" +
-	"\x0folder_elsewhere\x18\x05 \x01(\bR\x0eolderElsewhere\"\xe8\x05\n" +
+	"\x0folder_elsewhere\x18\x05 \x01(\bR\x0eolderElsewhere\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\"\xae\x06\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -663,10 +717,14 @@ const file_ledger_withdrawals_proto_rawDesc = "" +
 	"\adelayed\x182 \x01(\bR\adelayed\x12*\n" +
 	"\x06payout\x183 \x01(\v2\x12.kestrel.v1.PayoutR\x06payout\x12/\n" +
 	"\amessage\x184 \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\x12&\n" +
-	"\x04owed\x185 \x01(\v2\x12.kestrel.v1.PayoutR\x04owed\"0\n" +
+	"\x04owed\x185 \x01(\v2\x12.kestrel.v1.PayoutR\x04owed\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
+	"\x05units\x18e \x01(\x04R\x05units\"v\n" +
 	"\x06Payout\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"L\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
+	"\x05units\x18e \x01(\x04R\x05units\"L\n" +
 	"\x04Sale\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x18\n" +
@@ -693,29 +751,33 @@ var file_ledger_withdrawals_proto_goTypes = []any{
 	(*Withdrawal)(nil),          // 4: kestrel.v1.Withdrawal
 	(*Payout)(nil),              // 5: kestrel.v1.Payout
 	(*Sale)(nil),                // 6: kestrel.v1.Sale
-	(Stage)(0),                  // 7: kestrel.v1.Stage
-	(*Moment)(nil),              // 8: kestrel.v1.Moment
-	(*MessageID)(nil),           // 9: kestrel.v1.MessageID
+	(*Denomination)(nil),        // 7: kestrel.v1.Denomination
+	(Stage)(0),                  // 8: kestrel.v1.Stage
+	(*Moment)(nil),              // 9: kestrel.v1.Moment
+	(*MessageID)(nil),           // 10: kestrel.v1.MessageID
 }
 var file_ledger_withdrawals_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
 	4,  // 1: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	7,  // 2: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	8,  // 3: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	8,  // 4: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	8,  // 5: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	8,  // 6: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	8,  // 7: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	8,  // 8: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	6,  // 9: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	5,  // 10: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	9,  // 11: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	5,  // 12: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 2: kestrel.v1.WithdrawalsResponse.asset:type_name -> kestrel.v1.Denomination
+	8,  // 3: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	9,  // 4: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	9,  // 5: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	9,  // 6: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	9,  // 7: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	9,  // 8: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	9,  // 9: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	6,  // 10: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	5,  // 11: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	10, // 12: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	5,  // 13: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
+	7,  // 14: kestrel.v1.Withdrawal.asset:type_name -> kestrel.v1.Denomination
+	7,  // 15: kestrel.v1.Payout.asset:type_name -> kestrel.v1.Denomination
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ledger_withdrawals_proto_init() }

@@ -113,7 +113,9 @@ type WatcherStatus struct {
 	// The chain was founded as a trial, and is only for play money.
 	Trial bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
 	// Only a validator sets this.
-	Validator     *ValidatorStatus `protobuf:"bytes,70,opt,name=validator,proto3" json:"validator,omitempty"`
+	Validator *ValidatorStatus `protobuf:"bytes,70,opt,name=validator,proto3" json:"validator,omitempty"`
+	// A sentence for each other asset that is not safe to deposit, by its number, since Kestrel owes more of it than its escrow holds.
+	AssetAlarms   map[uint32]string `protobuf:"bytes,100,rep,name=asset_alarms,json=assetAlarms,proto3" json:"asset_alarms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *WatcherStatus) GetValidator() *ValidatorStatus {
 	return nil
 }
 
+func (x *WatcherStatus) GetAssetAlarms() map[uint32]string {
+	if x != nil {
+		return x.AssetAlarms
+	}
+	return nil
+}
+
 type ValidatorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A number that it drew at its start, which tells it from its twin.
@@ -465,7 +474,9 @@ type BalanceResponse struct {
 	Balance uint64 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
 	Epoch   uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Left out unless it was asked for, and the watcher has executed that far.
-	Unconfirmed   *UnconfirmedBalance `protobuf:"bytes,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed *UnconfirmedBalance `protobuf:"bytes,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// In place of balance, if the account is a purse.
+	Units         uint64 `protobuf:"varint,100,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,12 +532,21 @@ func (x *BalanceResponse) GetUnconfirmed() *UnconfirmedBalance {
 	return nil
 }
 
+func (x *BalanceResponse) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 // UnconfirmedBalance rests only on this watcher's own execution.
 type UnconfirmedBalance struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
 	// It counts every message up to this block, and so all that were saved when the call began.
-	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// In place of balance, if the account is a purse.
+	Units         uint64 `protobuf:"varint,100,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +591,13 @@ func (x *UnconfirmedBalance) GetBalance() uint64 {
 func (x *UnconfirmedBalance) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *UnconfirmedBalance) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
 	}
 	return 0
 }
@@ -829,7 +856,13 @@ type TryRequest struct {
 	// Up to 240 bytes.
 	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	// By default, the most that a call may have.
-	Allowance     uint32 `protobuf:"varint,7,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	Allowance uint32 `protobuf:"varint,7,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// An id or a symbol, if the limit is of another asset. It is then in limit_units, and comes out of the caller's purse.
+	Asset      string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	LimitUnits uint64 `protobuf:"varint,101,opt,name=limit_units,json=limitUnits,proto3" json:"limit_units,omitempty"`
+	// The call's payee, if it has one: an address, and an id or a symbol unless it is of dollars. It need not be open.
+	Payee         string `protobuf:"bytes,102,opt,name=payee,proto3" json:"payee,omitempty"`
+	PayeeAsset    string `protobuf:"bytes,103,opt,name=payee_asset,json=payeeAsset,proto3" json:"payee_asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +944,34 @@ func (x *TryRequest) GetAllowance() uint32 {
 		return x.Allowance
 	}
 	return 0
+}
+
+func (x *TryRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *TryRequest) GetLimitUnits() uint64 {
+	if x != nil {
+		return x.LimitUnits
+	}
+	return 0
+}
+
+func (x *TryRequest) GetPayee() string {
+	if x != nil {
+		return x.Payee
+	}
+	return ""
+}
+
+func (x *TryRequest) GetPayeeAsset() string {
+	if x != nil {
+		return x.PayeeAsset
+	}
+	return ""
 }
 
 type TryResponse struct {
@@ -1038,8 +1099,12 @@ type Payment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// In cents. One of them is 0.
-	Received      uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
-	Sent          uint64 `protobuf:"varint,3,opt,name=sent,proto3" json:"sent,omitempty"`
+	Received uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
+	Sent     uint64 `protobuf:"varint,3,opt,name=sent,proto3" json:"sent,omitempty"`
+	// Set for a purse. These two then take the places of received and sent.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	ReceivedUnits uint64        `protobuf:"varint,101,opt,name=received_units,json=receivedUnits,proto3" json:"received_units,omitempty"`
+	SentUnits     uint64        `protobuf:"varint,102,opt,name=sent_units,json=sentUnits,proto3" json:"sent_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1156,27 @@ func (x *Payment) GetReceived() uint64 {
 func (x *Payment) GetSent() uint64 {
 	if x != nil {
 		return x.Sent
+	}
+	return 0
+}
+
+func (x *Payment) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Payment) GetReceivedUnits() uint64 {
+	if x != nil {
+		return x.ReceivedUnits
+	}
+	return 0
+}
+
+func (x *Payment) GetSentUnits() uint64 {
+	if x != nil {
+		return x.SentUnits
 	}
 	return 0
 }
@@ -1172,8 +1258,10 @@ type ReadResponse struct {
 	Data   []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// Under the kernel: the cents that the application holds, and how many more cells its storage may take.
-	Holds         uint64 `protobuf:"varint,3,opt,name=holds,proto3" json:"holds,omitempty"`
-	FreeCells     uint64 `protobuf:"varint,4,opt,name=free_cells,json=freeCells,proto3" json:"free_cells,omitempty"`
+	Holds     uint64 `protobuf:"varint,3,opt,name=holds,proto3" json:"holds,omitempty"`
+	FreeCells uint64 `protobuf:"varint,4,opt,name=free_cells,json=freeCells,proto3" json:"free_cells,omitempty"`
+	// What it holds of other assets, by their numbers.
+	Holdings      []*Holding `protobuf:"bytes,100,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1236,13 +1324,72 @@ func (x *ReadResponse) GetFreeCells() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetHoldings() []*Holding {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+type Holding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         *Denomination          `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Units         uint64                 `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_watcher_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Holding) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Holding) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 var File_watcher_proto protoreflect.FileDescriptor
 
 const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\x13ledger_common.proto\x1a\x11ledger_feed.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xe6\x05\n" +
+	"\x14WatcherStatusRequest\"\xf5\x06\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -1270,7 +1417,11 @@ const file_watcher_proto_rawDesc = "" +
 	"\x10vouches_for_kept\x18# \x01(\bR\x0evouchesForKept\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trial\x129\n" +
-	"\tvalidator\x18F \x01(\v2\x1b.kestrel.v1.ValidatorStatusR\tvalidatorJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"\x99\x01\n" +
+	"\tvalidator\x18F \x01(\v2\x1b.kestrel.v1.ValidatorStatusR\tvalidator\x12M\n" +
+	"\fasset_alarms\x18d \x03(\v2*.kestrel.v1.WatcherStatus.AssetAlarmsEntryR\vassetAlarms\x1a>\n" +
+	"\x10AssetAlarmsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"\x99\x01\n" +
 	"\x0fValidatorStatus\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x1f\n" +
 	"\vplaying_key\x18\x02 \x01(\tR\n" +
@@ -1281,14 +1432,16 @@ const file_watcher_proto_rawDesc = "" +
 	"\x0eBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12 \n" +
-	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\x83\x01\n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\x99\x01\n" +
 	"\x0fBalanceResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12@\n" +
-	"\vunconfirmed\x18\x03 \x01(\v2\x1e.kestrel.v1.UnconfirmedBalanceR\vunconfirmed\"F\n" +
+	"\vunconfirmed\x18\x03 \x01(\v2\x1e.kestrel.v1.UnconfirmedBalanceR\vunconfirmed\x12\x14\n" +
+	"\x05units\x18d \x01(\x04R\x05units\"\\\n" +
 	"\x12UnconfirmedBalance\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\";\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05units\x18d \x01(\x04R\x05units\";\n" +
 	"\vPageRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"6\n" +
@@ -1304,7 +1457,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\x04fuel\x18\x01 \x01(\x04R\x04fuel\x12\x0e\n" +
 	"\x02pc\x18\x02 \x01(\rR\x02pc\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\tR\x05fault\x12,\n" +
-	"\x06events\x18\x04 \x03(\v2\x14.kestrel.v1.AppEventR\x06events\"\xac\x01\n" +
+	"\x06events\x18\x04 \x03(\v2\x14.kestrel.v1.AppEventR\x06events\"\x9a\x02\n" +
 	"\n" +
 	"TryRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x10\n" +
@@ -1313,7 +1466,13 @@ const file_watcher_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\x04R\x05limit\x12\x1a\n" +
 	"\bargument\x18\x05 \x01(\x04R\bargument\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1c\n" +
-	"\tallowance\x18\a \x01(\rR\tallowance\"\xd3\x02\n" +
+	"\tallowance\x18\a \x01(\rR\tallowance\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05asset\x12\x1f\n" +
+	"\vlimit_units\x18e \x01(\x04R\n" +
+	"limitUnits\x12\x14\n" +
+	"\x05payee\x18f \x01(\tR\x05payee\x12\x1f\n" +
+	"\vpayee_asset\x18g \x01(\tR\n" +
+	"payeeAsset\"\xd3\x02\n" +
 	"\vTryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x1c\n" +
@@ -1326,22 +1485,30 @@ const file_watcher_proto_rawDesc = "" +
 	"cellsToBuy\x12/\n" +
 	"\bpayments\x18\t \x03(\v2\x13.kestrel.v1.PaymentR\bpayments\x12#\n" +
 	"\rmore_payments\x18\n" +
-	" \x01(\bR\fmorePayments\"S\n" +
+	" \x01(\bR\fmorePayments\"\xc9\x01\n" +
 	"\aPayment\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x12\n" +
-	"\x04sent\x18\x03 \x01(\x04R\x04sent\"e\n" +
+	"\x04sent\x18\x03 \x01(\x04R\x04sent\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12%\n" +
+	"\x0ereceived_units\x18e \x01(\x04R\rreceivedUnits\x12\x1d\n" +
+	"\n" +
+	"sent_units\x18f \x01(\x04R\tsentUnits\"e\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x10\n" +
-	"\x03app\x18\x04 \x01(\tR\x03app\"o\n" +
+	"\x03app\x18\x04 \x01(\tR\x03app\"\xa0\x01\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05holds\x18\x03 \x01(\x04R\x05holds\x12\x1d\n" +
 	"\n" +
-	"free_cells\x18\x04 \x01(\x04R\tfreeCells2\xf9\x03\n" +
+	"free_cells\x18\x04 \x01(\x04R\tfreeCells\x12/\n" +
+	"\bholdings\x18d \x03(\v2\x13.kestrel.v1.HoldingR\bholdings\"O\n" +
+	"\aHolding\x12.\n" +
+	"\x05asset\x18\x01 \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
+	"\x05units\x18\x02 \x01(\x04R\x05units2\xf9\x03\n" +
 	"\aWatcher\x12E\n" +
 	"\x06Status\x12 .kestrel.v1.WatcherStatusRequest\x1a\x19.kestrel.v1.WatcherStatus\x12B\n" +
 	"\aBalance\x12\x1a.kestrel.v1.BalanceRequest\x1a\x1b.kestrel.v1.BalanceResponse\x12=\n" +
@@ -1364,7 +1531,7 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
@@ -1381,41 +1548,48 @@ var file_watcher_proto_goTypes = []any{
 	(*Payment)(nil),              // 12: kestrel.v1.Payment
 	(*ReadRequest)(nil),          // 13: kestrel.v1.ReadRequest
 	(*ReadResponse)(nil),         // 14: kestrel.v1.ReadResponse
-	(*VerdictResponse)(nil),      // 15: kestrel.v1.VerdictResponse
-	(*AppEvent)(nil),             // 16: kestrel.v1.AppEvent
-	(*MessageID)(nil),            // 17: kestrel.v1.MessageID
-	(*FeedRequest)(nil),          // 18: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),         // 19: kestrel.v1.FeedResponse
+	(*Holding)(nil),              // 15: kestrel.v1.Holding
+	nil,                          // 16: kestrel.v1.WatcherStatus.AssetAlarmsEntry
+	(*VerdictResponse)(nil),      // 17: kestrel.v1.VerdictResponse
+	(*AppEvent)(nil),             // 18: kestrel.v1.AppEvent
+	(*Denomination)(nil),         // 19: kestrel.v1.Denomination
+	(*MessageID)(nil),            // 20: kestrel.v1.MessageID
+	(*FeedRequest)(nil),          // 21: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),         // 22: kestrel.v1.FeedResponse
 }
 var file_watcher_proto_depIdxs = []int32{
 	2,  // 0: kestrel.v1.WatcherStatus.validator:type_name -> kestrel.v1.ValidatorStatus
-	5,  // 1: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
-	15, // 2: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
-	9,  // 3: kestrel.v1.ResultResponse.report:type_name -> kestrel.v1.CallReport
-	16, // 4: kestrel.v1.CallReport.events:type_name -> kestrel.v1.AppEvent
-	9,  // 5: kestrel.v1.TryResponse.report:type_name -> kestrel.v1.CallReport
-	12, // 6: kestrel.v1.TryResponse.payments:type_name -> kestrel.v1.Payment
-	0,  // 7: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
-	3,  // 8: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
-	17, // 9: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
-	18, // 10: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
-	6,  // 11: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
-	17, // 12: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
-	13, // 13: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
-	10, // 14: kestrel.v1.Watcher.Try:input_type -> kestrel.v1.TryRequest
-	1,  // 15: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
-	4,  // 16: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	15, // 17: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
-	19, // 18: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
-	7,  // 19: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
-	8,  // 20: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
-	14, // 21: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
-	11, // 22: kestrel.v1.Watcher.Try:output_type -> kestrel.v1.TryResponse
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 1: kestrel.v1.WatcherStatus.asset_alarms:type_name -> kestrel.v1.WatcherStatus.AssetAlarmsEntry
+	5,  // 2: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
+	17, // 3: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
+	9,  // 4: kestrel.v1.ResultResponse.report:type_name -> kestrel.v1.CallReport
+	18, // 5: kestrel.v1.CallReport.events:type_name -> kestrel.v1.AppEvent
+	9,  // 6: kestrel.v1.TryResponse.report:type_name -> kestrel.v1.CallReport
+	12, // 7: kestrel.v1.TryResponse.payments:type_name -> kestrel.v1.Payment
+	19, // 8: kestrel.v1.Payment.asset:type_name -> kestrel.v1.Denomination
+	15, // 9: kestrel.v1.ReadResponse.holdings:type_name -> kestrel.v1.Holding
+	19, // 10: kestrel.v1.Holding.asset:type_name -> kestrel.v1.Denomination
+	0,  // 11: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
+	3,  // 12: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
+	20, // 13: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
+	21, // 14: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
+	6,  // 15: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
+	20, // 16: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
+	13, // 17: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
+	10, // 18: kestrel.v1.Watcher.Try:input_type -> kestrel.v1.TryRequest
+	1,  // 19: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
+	4,  // 20: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
+	17, // 21: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
+	22, // 22: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
+	7,  // 23: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
+	8,  // 24: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
+	14, // 25: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
+	11, // 26: kestrel.v1.Watcher.Try:output_type -> kestrel.v1.TryResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_watcher_proto_init() }
@@ -1431,7 +1605,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

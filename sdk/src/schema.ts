@@ -2,6 +2,7 @@
 
 export * from './gen/ledger_pb.js';
 export * from './gen/ledger_accounts_pb.js';
+export * from './gen/ledger_assets_pb.js';
 export * from './gen/ledger_chain_pb.js';
 export * from './gen/ledger_common_pb.js';
 export * from './gen/ledger_epochs_pb.js';

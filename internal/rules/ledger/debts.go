@@ -94,6 +94,8 @@ func (d *Draft) owe(payouts []chain.Payout, refunds []chain.Refund) {
 // checkSolvent refuses the moves that would put a newcomer's money behind the debts, and those that would lengthen their list without end.
 func checkSolvent(v view, move chain.Move) chain.Reason {
 	switch kind, count := move.Kind(), v.debtCount(); {
+	case chain.NeedsAssets(move):
+		return chain.NotEnabled
 	case count > 0 && (kind == chain.KindDeposit || chain.Quoted(move)), count >= chain.MaxDebts && kind == chain.KindWithdraw:
 		return chain.EscrowShort
 	}

@@ -6,13 +6,15 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Denomination } from "./ledger_common_pb.js";
+import { file_ledger_common } from "./ledger_common_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file ledger_accounts.proto.
  */
 export const file_ledger_accounts: GenFile = /*@__PURE__*/
-  fileDesc("ChVsZWRnZXJfYWNjb3VudHMucHJvdG8SCmtlc3RyZWwudjEiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQimAIKBFNlYXQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg0KBXN0YWtlGAMgASgEEg4KBmxvY2tlZBgEIAEoBBIOCgZjbGFpbXMYBSABKAQSEwoLcGxheWluZ19rZXkYBiABKAkSFAoMc2lsZW50X3RpY2tzGAcgASgEEhAKCHJlc2lnbmVkGAggASgIEhQKDHNwZW50X3Rva2VucxgoIAEoBBITCgt2b3RlZF9lcG9jaBgpIAEoBBIPCgdqb2luaW5nGCogASgIEhIKCm93ZWRfdGlja3MYLSABKAQSDgoGdG9rZW5zGC4gASgEEhMKC2Z1bGxfdG9rZW5zGC8gASgEEhMKC3NhZmVfdG9rZW5zGDAgASgEIjoKEkFwcGxpY2F0aW9uUmVxdWVzdBIMCgJpZBgBIAEoCUgAEhAKBm51bWJlchgCIAEoDUgAQgQKAmJ5IlMKE0FwcGxpY2F0aW9uUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiwKC2FwcGxpY2F0aW9uGAIgASgLMhcua2VzdHJlbC52MS5BcHBsaWNhdGlvbiJbCgtBcHBsaWNhdGlvbhIKCgJpZBgBIAEoCRIOCgZudW1iZXIYAiABKA0SEAoIZGVwbG95ZXIYAyABKAkSEAoIZGVwbG95ZWQYBCABKAQSDAoEcm9vbRgFIAEoBCIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiDgoMRGVidHNSZXF1ZXN0IoMBCg1EZWJ0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoBBILCgNzdW0YAyABKAQSDwoHbGFja2luZxgEIAEoBBInCgljcmVkaXRvcnMYBSADKAsyFC5rZXN0cmVsLnYxLkNyZWRpdG9yEgwKBG1vcmUYBiABKAgiMwoIQ3JlZGl0b3ISCwoDa2V5GAEgASgJEg0KBWNvdW50GAIgASgEEgsKA3N1bRgDIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM");
+  fileDesc("ChVsZWRnZXJfYWNjb3VudHMucHJvdG8SCmtlc3RyZWwudjEiVQoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IABINCgVhc3NldBhkIAEoCRIOCgZwdXJzZXMYZSABKAhCBAoCYnkilQEKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEiMKBnB1cnNlcxhlIAMoCzITLmtlc3RyZWwudjEuQWNjb3VudCLjAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEg0KBXVuaXRzGGUgASgEIpgCCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJEhQKDHNpbGVudF90aWNrcxgHIAEoBBIQCghyZXNpZ25lZBgIIAEoCBIUCgxzcGVudF90b2tlbnMYKCABKAQSEwoLdm90ZWRfZXBvY2gYKSABKAQSDwoHam9pbmluZxgqIAEoCBISCgpvd2VkX3RpY2tzGC0gASgEEg4KBnRva2VucxguIAEoBBITCgtmdWxsX3Rva2VucxgvIAEoBBITCgtzYWZlX3Rva2VucxgwIAEoBCI6ChJBcHBsaWNhdGlvblJlcXVlc3QSDAoCaWQYASABKAlIABIQCgZudW1iZXIYAiABKA1IAEIECgJieSJTChNBcHBsaWNhdGlvblJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIsCgthcHBsaWNhdGlvbhgCIAEoCzIXLmtlc3RyZWwudjEuQXBwbGljYXRpb24iWwoLQXBwbGljYXRpb24SCgoCaWQYASABKAkSDgoGbnVtYmVyGAIgASgNEhAKCGRlcGxveWVyGAMgASgJEhAKCGRlcGxveWVkGAQgASgEEgwKBHJvb20YBSABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih0KDERlYnRzUmVxdWVzdBINCgVhc3NldBhkIAEoCSLWAQoNRGVidHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFY291bnQYAiABKAQSCwoDc3VtGAMgASgEEg8KB2xhY2tpbmcYBCABKAQSJwoJY3JlZGl0b3JzGAUgAygLMhQua2VzdHJlbC52MS5DcmVkaXRvchIMCgRtb3JlGAYgASgIEicKBWFzc2V0GGQgASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24SEQoJc3VtX3VuaXRzGGUgASgEEhUKDWxhY2tpbmdfdW5pdHMYZiABKAQiQgoIQ3JlZGl0b3ISCwoDa2V5GAEgASgJEg0KBWNvdW50GAIgASgEEgsKA3N1bRgDIAEoBBINCgV1bml0cxhkIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common]);
 
 /**
  * @generated from message kestrel.v1.AccountRequest
@@ -34,6 +36,20 @@ export type AccountRequest = Message<"kestrel.v1.AccountRequest"> & {
     value: number;
     case: "index";
   } | { case: undefined; value?: undefined };
+
+  /**
+   * With a key: an id or a symbol, for its purse of that asset. One that is not listed fails with "invalid_argument".
+   *
+   * @generated from field: string asset = 100;
+   */
+  asset: string;
+
+  /**
+   * Also list all the purses of the account's key.
+   *
+   * @generated from field: bool purses = 101;
+   */
+  purses: boolean;
 };
 
 /**
@@ -56,6 +72,20 @@ export type AccountResponse = Message<"kestrel.v1.AccountResponse"> & {
    * @generated from field: kestrel.v1.Account account = 2;
    */
   account?: Account | undefined;
+
+  /**
+   * The asset that was asked for. It is unset for dollars.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * If they were asked for, by their assets' numbers.
+   *
+   * @generated from field: repeated kestrel.v1.Account purses = 101;
+   */
+  purses: Account[];
 };
 
 /**
@@ -116,6 +146,18 @@ export type Account = Message<"kestrel.v1.Account"> & {
    * @generated from field: uint64 unbonding_due = 8;
    */
   unbondingDue: bigint;
+
+  /**
+   * Set for a purse, which is a key's account of another asset. Its ledger balance is then in units.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 units = 101;
+   */
+  units: bigint;
 };
 
 /**
@@ -372,6 +414,12 @@ export const SeatsResponseSchema: GenMessage<SeatsResponse> = /*@__PURE__*/
  * @generated from message kestrel.v1.DebtsRequest
  */
 export type DebtsRequest = Message<"kestrel.v1.DebtsRequest"> & {
+  /**
+   * An id or a symbol, for another asset than dollars. One that is not listed fails with "invalid_argument".
+   *
+   * @generated from field: string asset = 100;
+   */
+  asset: string;
 };
 
 /**
@@ -420,6 +468,23 @@ export type DebtsResponse = Message<"kestrel.v1.DebtsResponse"> & {
    * @generated from field: bool more = 6;
    */
   more: boolean;
+
+  /**
+   * The asset that was asked for. It is unset for dollars.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 sum_units = 101;
+   */
+  sumUnits: bigint;
+
+  /**
+   * @generated from field: uint64 lacking_units = 102;
+   */
+  lackingUnits: bigint;
 };
 
 /**
@@ -447,6 +512,13 @@ export type Creditor = Message<"kestrel.v1.Creditor"> & {
    * @generated from field: uint64 sum = 3;
    */
   sum: bigint;
+
+  /**
+   * In place of sum, if the answer has an asset.
+   *
+   * @generated from field: uint64 units = 100;
+   */
+  units: bigint;
 };
 
 /**

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_common.proto.
  */
 export const file_ledger_common: GenFile = /*@__PURE__*/
-  fileDesc("ChNsZWRnZXJfY29tbW9uLnByb3RvEgprZXN0cmVsLnYxIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCqPAQoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhEKDVNUQUdFX0NMQUlNRUQQAhISCg5TVEFHRV9ESVNQVVRFRBADEhMKD1NUQUdFX0NPTkZJUk1FRBAEEg4KClNUQUdFX1BBSUQQBRISCg5TVEFHRV9SRUpFQ1RFRBAGQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_google_protobuf_timestamp]);
+  fileDesc("ChNsZWRnZXJfY29tbW9uLnByb3RvEgprZXN0cmVsLnYxIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCI8CgxEZW5vbWluYXRpb24SCgoCaWQYASABKAkSDgoGc3ltYm9sGAIgASgJEhAKCGRlY2ltYWxzGAMgASgNKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAZCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -68,6 +68,40 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
   messageDesc(file_ledger_common, 1);
+
+/**
+ * Denomination names another asset than dollars, and says how to show it.
+ *
+ * A field that holds cents never holds anything else. Where a message's `asset` is set, those of its
+ * sums are 0, and the fields whose names end in "units" take their places. Fees and tips are always cents.
+ *
+ * @generated from message kestrel.v1.Denomination
+ */
+export type Denomination = Message<"kestrel.v1.Denomination"> & {
+  /**
+   * @generated from field: string id = 1;
+   */
+  id: string;
+
+  /**
+   * @generated from field: string symbol = 2;
+   */
+  symbol: string;
+
+  /**
+   * So many digits of a number of units follow the point.
+   *
+   * @generated from field: uint32 decimals = 3;
+   */
+  decimals: number;
+};
+
+/**
+ * Describes the message kestrel.v1.Denomination.
+ * Use `create(DenominationSchema)` to create a new message.
+ */
+export const DenominationSchema: GenMessage<Denomination> = /*@__PURE__*/
+  messageDesc(file_ledger_common, 2);
 
 /**
  * @generated from enum kestrel.v1.Stage

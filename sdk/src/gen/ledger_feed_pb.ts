@@ -6,7 +6,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { MessageID, Moment } from "./ledger_common_pb.js";
+import type { Denomination, MessageID, Moment } from "./ledger_common_pb.js";
 import { file_ledger_common } from "./ledger_common_pb.js";
 import type { Move } from "./ledger_moves_pb.js";
 import { file_ledger_moves } from "./ledger_moves_pb.js";
@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_feed.proto.
  */
 export const file_ledger_feed: GenFile = /*@__PURE__*/
-  fileDesc("ChFsZWRnZXJfZmVlZC5wcm90bxIKa2VzdHJlbC52MSIsCg5IaXN0b3J5UmVxdWVzdBIOCgZjdXJzb3IYASABKAkSCgoCYXQYAiABKAQiVQoPSGlzdG9yeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgZ1bmRvbmUYAiABKAsyEi5rZXN0cmVsLnYxLlVuZG9uZRIOCgZjdXJzb3IYAyABKAkiRQoGVW5kb25lEg8KB2JhY2tfdG8YASABKAkSDgoGaGVpZ2h0GAIgASgEEg4KBnNoYXJlZBgFIAEoBEoECAMQBEoECAQQBSI7CghVbnBsYWNlZBIPCgdiYWNrX3RvGAEgASgJEg4KBmhlaWdodBgCIAEoBBIOCgZjdXJzb3IYAyABKAkiEAoOT2xkZXJFbHNld2hlcmUiXAoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgSCwoDYXBwGFogASgJIuIBCgxGZWVkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiEKBmV2ZW50cxgCIAMoCzIRLmtlc3RyZWwudjEuRXZlbnQSDAoEbW9yZRgDIAEoCBIOCgZjdXJzb3IYBCABKAkSDQoFZmxvb3IYBSABKAQSFAoMY3VzdG9tX2d1ZXN0GAYgASgIEgsKA2VyYRgHIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYCCABKAgSDgoGcmVzdW1lGAkgASgJEiYKCXN0cmV0Y2hlcxgKIAMoCzITLmtlc3RyZWwudjEuU3RyZXRjaCIxCgdTdHJldGNoEg0KBWZpcnN0GAEgASgEEgsKA2VyYRgCIAEoBEoECAMQBEoECAQQBSKoAgoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEiMKBGtpbmQYAiABKA4yFS5rZXN0cmVsLnYxLkV2ZW50S2luZBIeCgJhdBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eh4KBG1vdmUYBCABKAsyEC5rZXN0cmVsLnYxLk1vdmUSEAoIcmVjZWl2ZWQYBSABKAQSDAoEc2VudBgGIAEoBBIsCgd2ZXJkaWN0GAcgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USEQoJbGVkZ2VyX2luGAggASgEEhIKCmxlZGdlcl9vdXQYCSABKAQSDgoGcmVzdW1lGAogASgJEiUKCGFwcF9jYWxsGFogASgLMhMua2VzdHJlbC52MS5BcHBDYWxsIpkBCgdBcHBDYWxsEgsKA2FwcBgBIAEoCRImCgdtZXNzYWdlGAIgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSEwoGY2FsbGVyGAMgASgNSACIAQESJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudBITCgtldmVudHNfbG9zdBgFIAEoCEIJCgdfY2FsbGVyIhkKCEFwcEV2ZW50Eg0KBXdvcmRzGAEgAygEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3N0GAYgASgIKq8CCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoSFwoTRVZFTlRfS0lORF9FTUlTU0lPThBaQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger_common, file_ledger_moves]);
+  fileDesc("ChFsZWRnZXJfZmVlZC5wcm90bxIKa2VzdHJlbC52MSIsCg5IaXN0b3J5UmVxdWVzdBIOCgZjdXJzb3IYASABKAkSCgoCYXQYAiABKAQiVQoPSGlzdG9yeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgZ1bmRvbmUYAiABKAsyEi5rZXN0cmVsLnYxLlVuZG9uZRIOCgZjdXJzb3IYAyABKAkiRQoGVW5kb25lEg8KB2JhY2tfdG8YASABKAkSDgoGaGVpZ2h0GAIgASgEEg4KBnNoYXJlZBgFIAEoBEoECAMQBEoECAQQBSI7CghVbnBsYWNlZBIPCgdiYWNrX3RvGAEgASgJEg4KBmhlaWdodBgCIAEoBBIOCgZjdXJzb3IYAyABKAkiEAoOT2xkZXJFbHNld2hlcmUiawoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgSCwoDYXBwGFogASgJEg0KBWFzc2V0GGQgASgJIosCCgxGZWVkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiEKBmV2ZW50cxgCIAMoCzIRLmtlc3RyZWwudjEuRXZlbnQSDAoEbW9yZRgDIAEoCBIOCgZjdXJzb3IYBCABKAkSDQoFZmxvb3IYBSABKAQSFAoMY3VzdG9tX2d1ZXN0GAYgASgIEgsKA2VyYRgHIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYCCABKAgSDgoGcmVzdW1lGAkgASgJEiYKCXN0cmV0Y2hlcxgKIAMoCzITLmtlc3RyZWwudjEuU3RyZXRjaBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uIjEKB1N0cmV0Y2gSDQoFZmlyc3QYASABKAQSCwoDZXJhGAIgASgESgQIAxAESgQIBBAFIrADCgVFdmVudBIOCgZjdXJzb3IYASABKAkSIwoEa2luZBgCIAEoDjIVLmtlc3RyZWwudjEuRXZlbnRLaW5kEh4KAmF0GAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSHgoEbW92ZRgEIAEoCzIQLmtlc3RyZWwudjEuTW92ZRIQCghyZWNlaXZlZBgFIAEoBBIMCgRzZW50GAYgASgEEiwKB3ZlcmRpY3QYByABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIRCglsZWRnZXJfaW4YCCABKAQSEgoKbGVkZ2VyX291dBgJIAEoBBIOCgZyZXN1bWUYCiABKAkSJQoIYXBwX2NhbGwYWiABKAsyEy5rZXN0cmVsLnYxLkFwcENhbGwSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhIWCg5yZWNlaXZlZF91bml0cxhlIAEoBBISCgpzZW50X3VuaXRzGGYgASgEEhcKD2xlZGdlcl9pbl91bml0cxhnIAEoBBIYChBsZWRnZXJfb3V0X3VuaXRzGGggASgEIpkBCgdBcHBDYWxsEgsKA2FwcBgBIAEoCRImCgdtZXNzYWdlGAIgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSEwoGY2FsbGVyGAMgASgNSACIAQESJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudBITCgtldmVudHNfbG9zdBgFIAEoCEIJCgdfY2FsbGVyIhkKCEFwcEV2ZW50Eg0KBXdvcmRzGAEgAygEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3N0GAYgASgIKtkCCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoSFwoTRVZFTlRfS0lORF9FTUlTU0lPThBaEhMKD0VWRU5UX0tJTkRfTUlOVBBkEhMKD0VWRU5UX0tJTkRfQlVSThBlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger_common, file_ledger_moves]);
 
 /**
  * @generated from message kestrel.v1.HistoryRequest
@@ -201,6 +201,14 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
    * @generated from field: string app = 90;
    */
   app: string;
+
+  /**
+   * An id or a symbol, for the feed of the key's purse of that asset. One that is not listed fails with "invalid_argument".
+   * A feed is of one asset. The fee of a move in another is in the sender's feed of dollars, as EVENT_KIND_OTHER.
+   *
+   * @generated from field: string asset = 100;
+   */
+  asset: string;
 };
 
 /**
@@ -282,6 +290,13 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
    * @generated from field: repeated kestrel.v1.Stretch stretches = 10;
    */
   stretches: Stretch[];
+
+  /**
+   * The asset that was asked for. It is unset for dollars.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
 };
 
 /**
@@ -394,6 +409,33 @@ export type Event = Message<"kestrel.v1.Event"> & {
    * @generated from field: kestrel.v1.AppCall app_call = 90;
    */
   appCall?: AppCall | undefined;
+
+  /**
+   * Set in the feed of a purse. These four then take the places of received, sent, ledger_in and ledger_out.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 received_units = 101;
+   */
+  receivedUnits: bigint;
+
+  /**
+   * @generated from field: uint64 sent_units = 102;
+   */
+  sentUnits: bigint;
+
+  /**
+   * @generated from field: uint64 ledger_in_units = 103;
+   */
+  ledgerInUnits: bigint;
+
+  /**
+   * @generated from field: uint64 ledger_out_units = 104;
+   */
+  ledgerOutUnits: bigint;
 };
 
 /**
@@ -607,6 +649,20 @@ export enum EventKind {
    * @generated from enum value: EVENT_KIND_EMISSION = 90;
    */
   EMISSION = 90,
+
+  /**
+   * The asset's issuer made money on the ledger, and the account is the issuer's or the recipient's.
+   *
+   * @generated from enum value: EVENT_KIND_MINT = 100;
+   */
+  MINT = 100,
+
+  /**
+   * The account is the issuer's, which destroyed some of its own ledger balance.
+   *
+   * @generated from enum value: EVENT_KIND_BURN = 101;
+   */
+  BURN = 101,
 }
 
 /**

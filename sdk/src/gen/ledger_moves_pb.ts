@@ -6,7 +6,7 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { MessageID, Moment } from "./ledger_common_pb.js";
+import type { Denomination, MessageID, Moment } from "./ledger_common_pb.js";
 import { file_ledger_common } from "./ledger_common_pb.js";
 import type { Withdrawal } from "./ledger_withdrawals_pb.js";
 import { file_ledger_withdrawals } from "./ledger_withdrawals_pb.js";
@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_moves.proto.
  */
 export const file_ledger_moves: GenFile = /*@__PURE__*/
-  fileDesc("ChJsZWRnZXJfbW92ZXMucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIkwKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBBIOCgZzZW5kZXIYAyABKAkSEQoJcmVmZXJlbmNlGAQgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSJBCg1Mb29rdXBSZXF1ZXN0Eg4KBnNlbmRlchgBIAEoCRISCgpyZWZlcmVuY2VzGAIgAygJEgwKBGtleXMYAyADKAkixAEKDkxvb2t1cFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVtb3ZlcxgCIAMoCzIQLmtlc3RyZWwudjEuTW92ZRIUCgx1bmtub3duX2tleXMYAyADKAkSOgoIcmVwbGFjZWQYBCADKAsyKC5rZXN0cmVsLnYxLkxvb2t1cFJlc3BvbnNlLlJlcGxhY2VkRW50cnkaLwoNUmVwbGFjZWRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIqMDCgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgsKA2ZlZRgJIAEoBBILCgN0aXAYCiABKAQSEwoLcGxheWluZ19rZXkYCyABKAkSEQoJcmVmZXJlbmNlGCQgASgJEg4KBmludGVudBglIAEoCRIMCgRzYWx0GCYgASgEEg4KBmV4cGlyeRgnIAEoBBISCgpyZWZ1bmRhYmxlGB4gASgIEiIKBnJlZnVuZBgfIAEoCzISLmtlc3RyZWwudjEuUmVmdW5kEgsKA3RhZxgoIAEoCRILCgNhcHAYWiABKAkSDQoFbGltaXQYWyABKAQSDQoFY2VsbHMYXCABKAQiSAoGUmVmdW5kEh4KAmF0GAEgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSEQoJcmVqZWN0aW9uGAIgASgJEgsKA3doeRgDIAEoCSIOCgxSYXRlc1JlcXVlc3QihQEKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEEhcKD3dpdGhkcmF3YWxfc2xvdBgFIAEoBBIVCg10cmFuc2Zlcl9zbG90GAYgASgEQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger_common, file_ledger_withdrawals]);
+  fileDesc("ChJsZWRnZXJfbW92ZXMucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIkwKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBBIOCgZzZW5kZXIYAyABKAkSEQoJcmVmZXJlbmNlGAQgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSJQCg1Mb29rdXBSZXF1ZXN0Eg4KBnNlbmRlchgBIAEoCRISCgpyZWZlcmVuY2VzGAIgAygJEgwKBGtleXMYAyADKAkSDQoFYXNzZXQYZCABKAkiiQIKDkxvb2t1cFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVtb3ZlcxgCIAMoCzIQLmtlc3RyZWwudjEuTW92ZRIUCgx1bmtub3duX2tleXMYAyADKAkSOgoIcmVwbGFjZWQYBCADKAsyKC5rZXN0cmVsLnYxLkxvb2t1cFJlc3BvbnNlLlJlcGxhY2VkRW50cnkSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhIaChJrZXlzX3dpdGhvdXRfcHVyc2UYZSADKAkaLwoNUmVwbGFjZWRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIq4ECgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgsKA2ZlZRgJIAEoBBILCgN0aXAYCiABKAQSEwoLcGxheWluZ19rZXkYCyABKAkSEQoJcmVmZXJlbmNlGCQgASgJEg4KBmludGVudBglIAEoCRIMCgRzYWx0GCYgASgEEg4KBmV4cGlyeRgnIAEoBBISCgpyZWZ1bmRhYmxlGB4gASgIEiIKBnJlZnVuZBgfIAEoCzISLmtlc3RyZWwudjEuUmVmdW5kEgsKA3RhZxgoIAEoCRILCgNhcHAYWiABKAkSDQoFbGltaXQYWyABKAQSDQoFY2VsbHMYXCABKAQSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhINCgV1bml0cxhlIAEoBBITCgtsaW1pdF91bml0cxhmIAEoBBINCgVwYXllZRhnIAEoCRItCgtwYXllZV9hc3NldBhoIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uIkgKBlJlZnVuZBIeCgJhdBgBIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EhEKCXJlamVjdGlvbhgCIAEoCRILCgN3aHkYAyABKAkiDgoMUmF0ZXNSZXF1ZXN0IoUBCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBBIXCg93aXRoZHJhd2FsX3Nsb3QYBSABKAQSFQoNdHJhbnNmZXJfc2xvdBgGIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common, file_ledger_withdrawals]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -237,6 +237,13 @@ export type LookupRequest = Message<"kestrel.v1.LookupRequest"> & {
    * @generated from field: repeated string keys = 3;
    */
   keys: string[];
+
+  /**
+   * An id or a symbol, to learn which of the keys have no purse of that asset. One that is not listed fails with "invalid_argument".
+   *
+   * @generated from field: string asset = 100;
+   */
+  asset: string;
 };
 
 /**
@@ -276,6 +283,20 @@ export type LookupResponse = Message<"kestrel.v1.LookupResponse"> & {
    * @generated from field: map<string, string> replaced = 4;
    */
   replaced: { [key: string]: string };
+
+  /**
+   * The asset that was asked for. It is unset for dollars.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * Those that have no purse of it. Paying one opens a purse, and also a dollar account if it is among unknown_keys.
+   *
+   * @generated from field: repeated string keys_without_purse = 101;
+   */
+  keysWithoutPurse: string[];
 };
 
 /**
@@ -295,7 +316,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
   id: string;
 
   /**
-   * Such as "pay", "deposit", "transfer", "withdraw", "call", "deploy", "room" or "pay_page".
+   * Such as "pay", "deposit", "transfer", "withdraw", "call", "deploy", "room", "mint", "burn" or "pay_page".
    *
    * @generated from field: string kind = 2;
    */
@@ -422,6 +443,35 @@ export type Move = Message<"kestrel.v1.Move"> & {
    * @generated from field: uint64 cells = 92;
    */
   cells: bigint;
+
+  /**
+   * Set if its amount, or a call's limit, is of another asset. Its kind then starts with "asset_", as in "asset_withdraw".
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 units = 101;
+   */
+  units: bigint;
+
+  /**
+   * @generated from field: uint64 limit_units = 102;
+   */
+  limitUnits: bigint;
+
+  /**
+   * Set if a call named an account for the application to pay: its key, and its asset unless that is dollars.
+   *
+   * @generated from field: string payee = 103;
+   */
+  payee: string;
+
+  /**
+   * @generated from field: kestrel.v1.Denomination payee_asset = 104;
+   */
+  payeeAsset?: Denomination | undefined;
 };
 
 /**

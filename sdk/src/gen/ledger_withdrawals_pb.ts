@@ -6,7 +6,7 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { MessageID, Moment, Stage } from "./ledger_common_pb.js";
+import type { Denomination, MessageID, Moment, Stage } from "./ledger_common_pb.js";
 import { file_ledger_common } from "./ledger_common_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_withdrawals.proto.
  */
 export const file_ledger_withdrawals: GenFile = /*@__PURE__*/
-  fileDesc("ChhsZWRnZXJfd2l0aGRyYXdhbHMucHJvdG8SCmtlc3RyZWwudjEiLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSKIAQoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYBSABKAgiwAQKCldpdGhkcmF3YWwSCgoCaWQYASABKAkSDgoGc2VuZGVyGAIgASgJEgoKAnRvGAMgASgJEg4KBmFtb3VudBgEIAEoBBINCgVlcG9jaBgFIAEoBBIOCgZudW1iZXIYBiABKA0SDAoEcGFnZRgHIAEoDRIgCgVzdGFnZRgIIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USEQoJcmVqZWN0aW9uGAkgASgJEgsKA3doeRgKIAEoCRIhCgVzYXZlZBgLIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmNsb3NlZBgMIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiUKCWNvbmZpcm1lZBgNIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiMKB3NldHRsZWQYDiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIkCghleHBlY3RlZBgPIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmxhdGVzdBgQIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eg8KB292ZXJkdWUYESABKAgSHgoEc2FsZRgUIAEoCzIQLmtlc3RyZWwudjEuU2FsZRIPCgdkZWxheWVkGDIgASgIEiIKBnBheW91dBgzIAEoCzISLmtlc3RyZWwudjEuUGF5b3V0EiYKB21lc3NhZ2UYNCABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIgCgRvd2VkGDUgASgLMhIua2VzdHJlbC52MS5QYXlvdXQiJAoGUGF5b3V0EgoKAnRvGAEgASgJEg4KBmFtb3VudBgCIAEoBCI1CgRTYWxlEg0KBWJ1eWVyGAEgASgJEg0KBXByaWNlGAIgASgEEg8KB2Fycml2ZWQYAyABKARCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_ledger_common]);
+  fileDesc("ChhsZWRnZXJfd2l0aGRyYXdhbHMucHJvdG8SCmtlc3RyZWwudjEiLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJPChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCRINCgVhc3NldBhkIAEoCSKxAQoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYBSABKAgSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbiL4BAoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlEg8KB2RlbGF5ZWQYMiABKAgSIgoGcGF5b3V0GDMgASgLMhIua2VzdHJlbC52MS5QYXlvdXQSJgoHbWVzc2FnZRg0IAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEiAKBG93ZWQYNSABKAsyEi5rZXN0cmVsLnYxLlBheW91dBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEg0KBXVuaXRzGGUgASgEIlwKBlBheW91dBIKCgJ0bxgBIAEoCRIOCgZhbW91bnQYAiABKAQSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhINCgV1bml0cxhlIAEoBCI1CgRTYWxlEg0KBWJ1eWVyGAEgASgJEg0KBXByaWNlGAIgASgEEg8KB2Fycml2ZWQYAyABKARCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_ledger_common]);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -84,6 +84,13 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
    * @generated from field: string before = 3;
    */
   before: string;
+
+  /**
+   * An id or a symbol, for another asset than dollars. One that is not listed fails with "invalid_argument".
+   *
+   * @generated from field: string asset = 100;
+   */
+  asset: string;
 };
 
 /**
@@ -125,6 +132,13 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
    * @generated from field: bool older_elsewhere = 5;
    */
   olderElsewhere: boolean;
+
+  /**
+   * The asset that was asked for. It is unset for dollars.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
 };
 
 /**
@@ -276,6 +290,18 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
    * @generated from field: kestrel.v1.Payout owed = 53;
    */
   owed?: Payout | undefined;
+
+  /**
+   * Set for another asset than dollars. The amount is then in units.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 units = 101;
+   */
+  units: bigint;
 };
 
 /**
@@ -300,6 +326,18 @@ export type Payout = Message<"kestrel.v1.Payout"> & {
    * @generated from field: uint64 amount = 2;
    */
   amount: bigint;
+
+  /**
+   * Set for another asset than dollars. The amount is then in units.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 units = 101;
+   */
+  units: bigint;
 };
 
 /**

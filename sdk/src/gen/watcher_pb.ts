@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { MessageIDSchema } from "./ledger_common_pb.js";
+import type { Denomination, MessageIDSchema } from "./ledger_common_pb.js";
 import { file_ledger_common } from "./ledger_common_pb.js";
 import type { AppEvent, FeedRequestSchema, FeedResponseSchema, VerdictResponse, VerdictResponseSchema } from "./ledger_feed_pb.js";
 import { file_ledger_feed } from "./ledger_feed_pb.js";
@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file watcher.proto.
  */
 export const file_watcher: GenFile = /*@__PURE__*/
-  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IvcDCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIYChB2b3VjaGVzX2Zvcl9rZXB0GCMgASgIEg8KB3ZlcnNpb24YKCABKAkSDQoFdHJpYWwYPCABKAgSLgoJdmFsaWRhdG9yGEYgASgLMhsua2VzdHJlbC52MS5WYWxpZGF0b3JTdGF0dXNKBAgNEA5KBAgPEBBKBAgSEBMiagoPVmFsaWRhdG9yU3RhdHVzEg8KB3Byb2Nlc3MYASABKAQSEwoLcGxheWluZ19rZXkYAiABKAkSEAoIbmV4dF9rZXkYAyABKAkSDQoFcGF0aHMYBCABKA0SEAoIcmVwbGljYXMYBSABKA0iRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCIsCgtQYWdlUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIOCgZudW1iZXIYAiABKA0iKgoMUGFnZVJlc3BvbnNlEgwKBHBhZ2UYASABKAwSDAoEcGF0aBgCIAMoCSJ2Cg5SZXN1bHRSZXNwb25zZRIsCgd2ZXJkaWN0GAEgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USDgoGcmVzdWx0GAIgASgMEiYKBnJlcG9ydBgDIAEoCzIWLmtlc3RyZWwudjEuQ2FsbFJlcG9ydCJbCgpDYWxsUmVwb3J0EgwKBGZ1ZWwYASABKAQSCgoCcGMYAiABKA0SDQoFZmF1bHQYAyABKAkSJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudCJ4CgpUcnlSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEgsKA2FwcBgCIAEoCRIMCgRmcm9tGAMgASgNEg0KBWxpbWl0GAQgASgEEhAKCGFyZ3VtZW50GAUgASgEEgwKBGRhdGEYBiABKAwSEQoJYWxsb3dhbmNlGAcgASgNIvABCgtUcnlSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEAoIYWNjZXB0ZWQYAiABKAgSEQoJcmVqZWN0aW9uGAMgASgJEg4KBnJlc3VsdBgEIAEoDBImCgZyZXBvcnQYBSABKAsyFi5rZXN0cmVsLnYxLkNhbGxSZXBvcnQSEQoJYWxsb3dhbmNlGAYgASgEEg0KBWNlbGxzGAcgASgEEhQKDGNlbGxzX3RvX2J1eRgIIAEoBBIlCghwYXltZW50cxgJIAMoCzITLmtlc3RyZWwudjEuUGF5bWVudBIVCg1tb3JlX3BheW1lbnRzGAogASgIIjoKB1BheW1lbnQSDwoHYWNjb3VudBgBIAEoDRIQCghyZWNlaXZlZBgCIAEoBBIMCgRzZW50GAMgASgEIkkKC1JlYWRSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEg4KBm9mZnNldBgCIAEoDRIOCgZsZW5ndGgYAyABKA0SCwoDYXBwGAQgASgJIk8KDFJlYWRSZXNwb25zZRIMCgRkYXRhGAEgASgMEg4KBmhlaWdodBgCIAEoBBINCgVob2xkcxgDIAEoBBISCgpmcmVlX2NlbGxzGAQgASgEMvkDCgdXYXRjaGVyEkUKBlN0YXR1cxIgLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1c1JlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXMSQgoHQmFsYW5jZRIaLmtlc3RyZWwudjEuQmFsYW5jZVJlcXVlc3QaGy5rZXN0cmVsLnYxLkJhbGFuY2VSZXNwb25zZRI9CgdWZXJkaWN0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2USOwoGUmVzdWx0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGi5rZXN0cmVsLnYxLlJlc3VsdFJlc3BvbnNlEjkKBFJlYWQSFy5rZXN0cmVsLnYxLlJlYWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5SZWFkUmVzcG9uc2USNgoDVHJ5EhYua2VzdHJlbC52MS5UcnlSZXF1ZXN0Ghcua2VzdHJlbC52MS5UcnlSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common, file_ledger_feed]);
+  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0Iu0ECg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIYChB2b3VjaGVzX2Zvcl9rZXB0GCMgASgIEg8KB3ZlcnNpb24YKCABKAkSDQoFdHJpYWwYPCABKAgSLgoJdmFsaWRhdG9yGEYgASgLMhsua2VzdHJlbC52MS5WYWxpZGF0b3JTdGF0dXMSQAoMYXNzZXRfYWxhcm1zGGQgAygLMioua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzLkFzc2V0QWxhcm1zRW50cnkaMgoQQXNzZXRBbGFybXNFbnRyeRILCgNrZXkYASABKA0SDQoFdmFsdWUYAiABKAk6AjgBSgQIDRAOSgQIDxAQSgQIEhATImoKD1ZhbGlkYXRvclN0YXR1cxIPCgdwcm9jZXNzGAEgASgEEhMKC3BsYXlpbmdfa2V5GAIgASgJEhAKCG5leHRfa2V5GAMgASgJEg0KBXBhdGhzGAQgASgNEhAKCHJlcGxpY2FzGAUgASgNIkUKDkJhbGFuY2VSZXF1ZXN0Eg8KB2FjY291bnQYASABKA0SDQoFY2hhaW4YAiABKAkSEwoLdW5jb25maXJtZWQYAyABKAgidQoPQmFsYW5jZVJlc3BvbnNlEg8KB2JhbGFuY2UYASABKAQSDQoFZXBvY2gYAiABKAQSMwoLdW5jb25maXJtZWQYAyABKAsyHi5rZXN0cmVsLnYxLlVuY29uZmlybWVkQmFsYW5jZRINCgV1bml0cxhkIAEoBCJEChJVbmNvbmZpcm1lZEJhbGFuY2USDwoHYmFsYW5jZRgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDQoFdW5pdHMYZCABKAQiLAoLUGFnZVJlcXVlc3QSDQoFZXBvY2gYASABKAQSDgoGbnVtYmVyGAIgASgNIioKDFBhZ2VSZXNwb25zZRIMCgRwYWdlGAEgASgMEgwKBHBhdGgYAiADKAkidgoOUmVzdWx0UmVzcG9uc2USLAoHdmVyZGljdBgBIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEg4KBnJlc3VsdBgCIAEoDBImCgZyZXBvcnQYAyABKAsyFi5rZXN0cmVsLnYxLkNhbGxSZXBvcnQiWwoKQ2FsbFJlcG9ydBIMCgRmdWVsGAEgASgEEgoKAnBjGAIgASgNEg0KBWZhdWx0GAMgASgJEiQKBmV2ZW50cxgEIAMoCzIULmtlc3RyZWwudjEuQXBwRXZlbnQiwAEKClRyeVJlcXVlc3QSDQoFY2hhaW4YASABKAkSCwoDYXBwGAIgASgJEgwKBGZyb20YAyABKA0SDQoFbGltaXQYBCABKAQSEAoIYXJndW1lbnQYBSABKAQSDAoEZGF0YRgGIAEoDBIRCglhbGxvd2FuY2UYByABKA0SDQoFYXNzZXQYZCABKAkSEwoLbGltaXRfdW5pdHMYZSABKAQSDQoFcGF5ZWUYZiABKAkSEwoLcGF5ZWVfYXNzZXQYZyABKAki8AEKC1RyeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIQCghhY2NlcHRlZBgCIAEoCBIRCglyZWplY3Rpb24YAyABKAkSDgoGcmVzdWx0GAQgASgMEiYKBnJlcG9ydBgFIAEoCzIWLmtlc3RyZWwudjEuQ2FsbFJlcG9ydBIRCglhbGxvd2FuY2UYBiABKAQSDQoFY2VsbHMYByABKAQSFAoMY2VsbHNfdG9fYnV5GAggASgEEiUKCHBheW1lbnRzGAkgAygLMhMua2VzdHJlbC52MS5QYXltZW50EhUKDW1vcmVfcGF5bWVudHMYCiABKAgijwEKB1BheW1lbnQSDwoHYWNjb3VudBgBIAEoDRIQCghyZWNlaXZlZBgCIAEoBBIMCgRzZW50GAMgASgEEicKBWFzc2V0GGQgASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24SFgoOcmVjZWl2ZWRfdW5pdHMYZSABKAQSEgoKc2VudF91bml0cxhmIAEoBCJJCgtSZWFkUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIOCgZvZmZzZXQYAiABKA0SDgoGbGVuZ3RoGAMgASgNEgsKA2FwcBgEIAEoCSJ2CgxSZWFkUmVzcG9uc2USDAoEZGF0YRgBIAEoDBIOCgZoZWlnaHQYAiABKAQSDQoFaG9sZHMYAyABKAQSEgoKZnJlZV9jZWxscxgEIAEoBBIlCghob2xkaW5ncxhkIAMoCzITLmtlc3RyZWwudjEuSG9sZGluZyJBCgdIb2xkaW5nEicKBWFzc2V0GAEgASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24SDQoFdW5pdHMYAiABKAQy+QMKB1dhdGNoZXISRQoGU3RhdHVzEiAua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzUmVxdWVzdBoZLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1cxJCCgdCYWxhbmNlEhoua2VzdHJlbC52MS5CYWxhbmNlUmVxdWVzdBobLmtlc3RyZWwudjEuQmFsYW5jZVJlc3BvbnNlEj0KB1ZlcmRpY3QSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBobLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USOQoEUGFnZRIXLmtlc3RyZWwudjEuUGFnZVJlcXVlc3QaGC5rZXN0cmVsLnYxLlBhZ2VSZXNwb25zZRI7CgZSZXN1bHQSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBoaLmtlc3RyZWwudjEuUmVzdWx0UmVzcG9uc2USOQoEUmVhZBIXLmtlc3RyZWwudjEuUmVhZFJlcXVlc3QaGC5rZXN0cmVsLnYxLlJlYWRSZXNwb25zZRI2CgNUcnkSFi5rZXN0cmVsLnYxLlRyeVJlcXVlc3QaFy5rZXN0cmVsLnYxLlRyeVJlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger_common, file_ledger_feed]);
 
 /**
  * @generated from message kestrel.v1.WatcherStatusRequest
@@ -205,6 +205,13 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
    * @generated from field: kestrel.v1.ValidatorStatus validator = 70;
    */
   validator?: ValidatorStatus | undefined;
+
+  /**
+   * A sentence for each other asset that is not safe to deposit, by its number, since Kestrel owes more of it than its escrow holds.
+   *
+   * @generated from field: map<uint32, string> asset_alarms = 100;
+   */
+  assetAlarms: { [key: number]: string };
 };
 
 /**
@@ -314,6 +321,13 @@ export type BalanceResponse = Message<"kestrel.v1.BalanceResponse"> & {
    * @generated from field: kestrel.v1.UnconfirmedBalance unconfirmed = 3;
    */
   unconfirmed?: UnconfirmedBalance | undefined;
+
+  /**
+   * In place of balance, if the account is a purse.
+   *
+   * @generated from field: uint64 units = 100;
+   */
+  units: bigint;
 };
 
 /**
@@ -340,6 +354,13 @@ export type UnconfirmedBalance = Message<"kestrel.v1.UnconfirmedBalance"> & {
    * @generated from field: uint64 height = 2;
    */
   height: bigint;
+
+  /**
+   * In place of balance, if the account is a purse.
+   *
+   * @generated from field: uint64 units = 100;
+   */
+  units: bigint;
 };
 
 /**
@@ -518,6 +539,30 @@ export type TryRequest = Message<"kestrel.v1.TryRequest"> & {
    * @generated from field: uint32 allowance = 7;
    */
   allowance: number;
+
+  /**
+   * An id or a symbol, if the limit is of another asset. It is then in limit_units, and comes out of the caller's purse.
+   *
+   * @generated from field: string asset = 100;
+   */
+  asset: string;
+
+  /**
+   * @generated from field: uint64 limit_units = 101;
+   */
+  limitUnits: bigint;
+
+  /**
+   * The call's payee, if it has one: an address, and an id or a symbol unless it is of dollars. It need not be open.
+   *
+   * @generated from field: string payee = 102;
+   */
+  payee: string;
+
+  /**
+   * @generated from field: string payee_asset = 103;
+   */
+  payeeAsset: string;
 };
 
 /**
@@ -619,6 +664,23 @@ export type Payment = Message<"kestrel.v1.Payment"> & {
    * @generated from field: uint64 sent = 3;
    */
   sent: bigint;
+
+  /**
+   * Set for a purse. These two then take the places of received and sent.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 100;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 received_units = 101;
+   */
+  receivedUnits: bigint;
+
+  /**
+   * @generated from field: uint64 sent_units = 102;
+   */
+  sentUnits: bigint;
 };
 
 /**
@@ -693,6 +755,13 @@ export type ReadResponse = Message<"kestrel.v1.ReadResponse"> & {
    * @generated from field: uint64 free_cells = 4;
    */
   freeCells: bigint;
+
+  /**
+   * What it holds of other assets, by their numbers.
+   *
+   * @generated from field: repeated kestrel.v1.Holding holdings = 100;
+   */
+  holdings: Holding[];
 };
 
 /**
@@ -701,6 +770,28 @@ export type ReadResponse = Message<"kestrel.v1.ReadResponse"> & {
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
   messageDesc(file_watcher, 14);
+
+/**
+ * @generated from message kestrel.v1.Holding
+ */
+export type Holding = Message<"kestrel.v1.Holding"> & {
+  /**
+   * @generated from field: kestrel.v1.Denomination asset = 1;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * @generated from field: uint64 units = 2;
+   */
+  units: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.Holding.
+ * Use `create(HoldingSchema)` to create a new message.
+ */
+export const HoldingSchema: GenMessage<Holding> = /*@__PURE__*/
+  messageDesc(file_watcher, 15);
 
 /**
  * Watcher is served by every watcher and provider. It knows what the ledger does
