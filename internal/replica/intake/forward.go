@@ -164,7 +164,7 @@ func takeForwarded(ctx context.Context, from io.Reader, to route, out *replies) 
 			return errors.Join(wire.ErrMalformed, reason)
 		}
 		select {
-		case to.arrivals <- leader.NewPending(leader.Submission{Entries: envelope.Entries()}, func(d leader.Decision) { out.add(serial, d) }):
+		case to.arrivals <- leader.NewPending(newSubmission(envelope, nil), func(d leader.Decision) { out.add(serial, d) }):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

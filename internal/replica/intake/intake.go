@@ -145,11 +145,11 @@ var errUndecided = errors.New("an earlier copy of the move may still be waiting"
 // have been refused only because the first copy was applied. The archive has the decision's block.
 // Such a move is a duplicate: the ledger that screened it may have been old, so an earlier call may have saved it.
 func (in *Service) reconcile(f *item) error {
-	for i, id := range f.Ids {
+	for i := range f.Entries {
 		if f.Receipts[i].Reason == chain.OK {
 			continue
 		}
-		height, err := in.Applied.Archive.HeightOf(id, f.screened+1)
+		height, err := in.Applied.Archive.HeightOf(f.Entries[i].ID(), f.screened+1)
 		if err != nil {
 			return err
 		}

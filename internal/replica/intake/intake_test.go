@@ -45,7 +45,7 @@ func TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall(t *testing.T) {
 		go func() {
 			(<-arrivals).Done(leader.Decision{Height: 1, Receipts: []chain.Receipt{{Reason: chain.NoFunds}}})
 		}()
-		s := leader.Submission{Entries: []chain.Entry{{Sender: replicatest.Account(1), Expiry: 5, Move: chain.Pay{To: replicatest.Account(2), Amount: 1}}}, Ids: []chain.MoveID{{1}}}
+		s := leader.NewSubmission(in.Chain, chain.Entry{Sender: replicatest.Account(1), Expiry: 5, Move: chain.Pay{To: replicatest.Account(2), Amount: 1}})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		began := time.Now()
@@ -115,10 +115,9 @@ func TestAFollowerIsCutOffOnlyWhileForwardingKeepsFailing(t *testing.T) {
 func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
 	l, err := ledger.New(replicatest.Genesis(t, replicatest.Constants()), nil)
 	must(t, err)
-	in := &Service{Applied: &applied.Chain{Ledger: l}}
 	for tip, hopeless := range map[uint64]bool{0: false, math.MaxUint64: true} {
 		e := chain.Entry{Sender: replicatest.Account(1), Expiry: 1, Tip: tip, Move: chain.Pay{To: replicatest.Account(2), Amount: 1}}
-		if seen, refused := in.screen(leader.Submission{Entries: []chain.Entry{e}, Ids: []chain.MoveID{{}}}); refused != hopeless {
+		if seen, refused := screen(l, leader.NewSubmission(l.ID(), e)); refused != hopeless {
 			t.Errorf("with a tip of %d: %+v", tip, seen)
 		}
 	}
@@ -134,7 +133,7 @@ func TestAnExpiredMoveIsRefusedOnlyByAReplicaThatHoldsItsWholeLifetime(t *testin
 	s.Archive.Reach(1200)
 	in := &Service{Applied: s, Constants: g.Constants}
 	for expiry, want := range map[uint64]error{100 + g.Constants.MoveLifetime: archive.ErrIncomplete, 101 + g.Constants.MoveLifetime: nil} {
-		move := leader.Submission{Entries: []chain.Entry{{Expiry: expiry, Move: chain.Pay{}}}, Ids: []chain.MoveID{{1}}}
+		move := leader.NewSubmission(in.Chain, chain.Entry{Expiry: expiry, Move: chain.Pay{}})
 		if _, err := in.recall(t.Context(), move, 0, 1200); !errors.Is(err, want) {
 			t.Errorf("a move that expires at %d gave %v, not %v", expiry, err, want)
 		}

@@ -106,7 +106,7 @@ func (in *Service) answer(f *item, took time.Duration) *api.SubmitResponse {
 	answer := &api.SubmitResponse{Height: f.Height, Receipts: make([]*api.Receipt, len(f.Receipts))}
 	for i, receipt := range f.Receipts {
 		if receipt.ID == (chain.MoveID{}) {
-			receipt.ID = f.Ids[i]
+			receipt.ID = f.Entries[i].ID()
 			if receipt.Saved() && f.Named() {
 				receipt.Salt = f.Entries[i].Salt
 			}
@@ -131,10 +131,8 @@ func undecided(cause, unready error) error {
 }
 
 func newSubmission(envelope chain.Envelope, encoded []byte) leader.Submission {
-	s := leader.Submission{Encoded: encoded, Entries: envelope.Entries()}
-	for _, e := range s.Entries {
-		s.Ids = append(s.Ids, e.ID(envelope.Chain))
-	}
+	s := leader.NewSubmission(envelope.Chain, envelope.Entries()...)
+	s.Encoded = encoded
 	return s
 }
 
@@ -165,7 +163,7 @@ func (in *Service) decide(ctx context.Context, all []*item) error {
 	// The ledger remembers a reference only for a move's lifetime. The move has passed the screen at this
 	// height, so it expires before the ledger forgets a later block. The index answers for the earlier ones.
 	err := sideBySide(ctx, those(all, func(f *item) bool { return !f.decided && f.Named() }), func(ctx context.Context, f *item) (err error) {
-		f.Decision, f.decided, err = in.admitNamed(ctx, f.Entries[0], f.screened)
+		f.Decision, f.decided, err = in.admitNamed(ctx, f.Entries[0].Entry, f.screened)
 		f.final = f.decided
 		return err
 	})
@@ -189,7 +187,7 @@ func (in *Service) checkRoom(all []*item) error {
 	in.Applied.RLock()
 	defer in.Applied.RUnlock()
 	refused := those(all, func(f *item) bool {
-		return f.open() && slices.ContainsFunc(f.Entries, func(e chain.Entry) bool { return in.Room.Check(in.Applied.Ledger, e) != nil })
+		return f.open() && slices.ContainsFunc(f.Entries, func(e ledger.Prepared) bool { return in.Room.Check(in.Applied.Ledger, e.Entry) != nil })
 	})
 	if len(refused) > 0 && len(refused) == len(all) {
 		return room.ErrShort
@@ -251,7 +249,7 @@ func (in *Service) review(ctx context.Context, f *item) error {
 
 	// Whatever the refusal, the payment may have been made by another move with its reference.
 	if f.Named() {
-		if earlier, found, err := in.recallReference(ctx, f.Entries[0], f.Height); found || err != nil {
+		if earlier, found, err := in.recallReference(ctx, f.Entries[0].Entry, f.Height); found || err != nil {
 			f.Decision = earlier
 			return err
 		}
@@ -280,7 +278,7 @@ func (in *Service) review(ctx context.Context, f *item) error {
 // recall is the height of the committed block that holds one of a submission's moves, or 0 if none does.
 // Like recallReference, it believes the index only of blocks that the ledger has reached.
 func (in *Service) recall(ctx context.Context, s leader.Submission, move int, reached uint64) (uint64, error) {
-	height, err := in.Applied.Archive.HeightOf(s.Ids[move], applied.Earliest(in.Constants, s.Entries[move].Expiry))
+	height, err := in.Applied.Archive.HeightOf(s.Entries[move].ID(), applied.Earliest(in.Constants, s.Entries[move].Expiry))
 	if err != nil || height <= reached {
 		return height, err
 	}
@@ -292,32 +290,39 @@ func (in *Service) recall(ctx context.Context, s leader.Submission, move int, re
 
 // screenEach gives up its turn while a block is built or executed. A large one would otherwise stop the whole port.
 func (in *Service) screenEach(ctx context.Context, some []*item) error {
-	for _, f := range some {
+	for few := range slices.Chunk(some, ledger.PrefetchMoves) {
 		if in.Applied.TryRLock() {
 			in.Applied.RUnlock()
 		} else if err := daemon.Aside(ctx, func() error { in.Applied.Look(func(*ledger.Ledger) {}); return nil }); err != nil {
 			return err
 		}
-		f.Decision, f.decided = in.screen(f.Submission)
-		f.screened = f.Height
+		moves := make([]*ledger.Prepared, 0, ledger.PrefetchMoves)
+		for _, f := range few {
+			moves = f.AppendMoves(moves)
+		}
+		in.Applied.Look(func(l *ledger.Ledger) {
+			l.Locate(moves)
+			for _, f := range few {
+				f.Decision, f.decided = screen(l, f.Submission)
+				f.screened = f.Height
+			}
+		})
 	}
 	return nil
 }
 
 // screen is what this replica's own ledger makes of a submission. That decides
 // it if each move is saved already or would be refused. Otherwise only the height is of use.
-func (in *Service) screen(s leader.Submission) (d leader.Decision, decided bool) {
-	in.Applied.RLock()
-	defer in.Applied.RUnlock()
-	l := in.Applied.Ledger
+func screen(l *ledger.Ledger, s leader.Submission) (d leader.Decision, decided bool) {
 	d.Height = l.Height()
-	for i, e := range s.Entries {
-		receipt := chain.Receipt{Reason: chain.Duplicate, Height: l.AppliedAt(s.Ids[i])}
+	for i := range s.Entries {
+		e := &s.Entries[i]
+		receipt := chain.Receipt{Reason: chain.Duplicate, Height: l.AppliedAt(e.ID())}
 		if receipt.Height == 0 {
 			receipt.Reason = pool.Screen(l, e)
 		}
 		if receipt.Reason == chain.OK && !e.Move.Kind().Game() {
-			_, receipt.Reason = l.Estimate(e) // the pool would refuse it too
+			_, receipt.Reason = l.EstimatePrepared(e) // the pool would refuse it too
 		}
 		if receipt.Reason == chain.OK {
 			return d, false

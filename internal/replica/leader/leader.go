@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
@@ -109,12 +108,6 @@ func (l *Leader) gather(ctx context.Context, cut <-chan time.Time) error {
 	}
 }
 
-func (l *Leader) admitQueued() {
-	for n := len(l.Arrivals); n > 0 && !l.pool.Sated(); n-- {
-		l.admit(<-l.Arrivals)
-	}
-}
-
 // tidy clears a few dead moves from the pool. It returns a channel that is ready if there are more, and otherwise nil.
 func (l *Leader) tidy() <-chan struct{} {
 	s := l.Applied
@@ -127,21 +120,6 @@ func (l *Leader) tidy() <-chan struct{} {
 	ready := make(chan struct{})
 	close(ready)
 	return ready
-}
-
-func (l *Leader) admit(p *Pending) {
-	s := l.Applied
-	s.RLock()
-	defer s.RUnlock()
-	if p.answerIfSaved(s.Ledger) {
-		return
-	}
-	for i, e := range p.Entries {
-		if reason := l.pool.Add(s.Ledger, e, ticket{p, i}); reason != chain.OK {
-			l.refused = append(l.refused, pool.Answer[ticket]{Ticket: ticket{p, i}, Receipt: chain.Receipt{Reason: reason}})
-		}
-	}
-	p.Submission = Submission{} // The pool may keep the ticket for an hour.
 }
 
 // commitBlock returns once the block is applied. Its answers leave meanwhile, as soon as a majority has it on disk.

@@ -54,7 +54,7 @@ func TestBidsThatAreVoidWithinABlockKeepNobodyOut(t *testing.T) {
 			lead := New(Config{Applied: &applied.Chain{Ledger: l}}, 1)
 			lead.Arrivals = make(chan *Pending, len(entries))
 			for _, e := range entries {
-				lead.Arrivals <- NewPending(Submission{Entries: []chain.Entry{e}}, nil)
+				lead.Arrivals <- NewPending(NewSubmission(l.ID(), e), nil)
 			}
 			for range 2 {
 				buildOnceQuiet(t, lead)
@@ -100,7 +100,7 @@ func TestTheLeaderClearsBetweenBlocksTheExpiredMovesThatABlockLeft(t *testing.T)
 		lead := New(Config{Applied: &applied.Chain{Ledger: l}}, 1)
 		for salt := range uint64(20_000) {
 			e := chain.Entry{Sender: replicatest.Account(1), Expiry: 1, Salt: salt, Move: chain.Pay{To: replicatest.Account(0), Amount: 1}}
-			lead.admit(NewPending(Submission{Entries: []chain.Entry{e}}, nil))
+			lead.admit(NewPending(NewSubmission(l.ID(), e), nil))
 		}
 		buildOnceQuiet(t, lead)
 		left := lead.pool.Len()
@@ -163,7 +163,7 @@ func TestARefusalWaitsForTheNextBlockToCommit(t *testing.T) {
 	overdraft := chain.Entry{Sender: replicatest.Account(1), Expiry: 9, Move: chain.Pay{To: replicatest.Account(2), Amount: replicatest.Funds + 1}}
 	go func() {
 		// It fails only once the test has ended.
-		lead.Arrivals <- NewPending(Submission{Entries: []chain.Entry{overdraft}}, func(d Decision) { t.Errorf("it answers %+v with no commit", d) })
+		lead.Arrivals <- NewPending(NewSubmission(lead.Applied.Ledger.ID(), overdraft), func(d Decision) { t.Errorf("it answers %+v with no commit", d) })
 		cut <- time.Now()
 	}()
 	if err := lead.gather(t.Context(), cut); err != nil || len(lead.refused) != 1 {
@@ -177,7 +177,7 @@ func TestAnswersLeaveOnceTheirOwnBlockIsCommittedAndNeverOtherwise(t *testing.T)
 		want         bool
 	}{{7, 2, true}, {6, 2, false}, {7, 3, false}} {
 		r, answered := unplugged(t, replicatest.Constants()), false
-		p := NewPending(Submission{Entries: make([]chain.Entry, 1)}, func(Decision) { answered = true })
+		p := NewPending(Submission{Entries: make([]ledger.Prepared, 1)}, func(Decision) { answered = true })
 		r.Applied.Committed.Set(archive.LogPosition{Height: c.height, Position: consensus.Position{Term: c.term}})
 		deposed, depose := context.WithCancel(t.Context())
 		depose()

@@ -22,8 +22,24 @@ func (d Decision) AllSaved() bool {
 // Submission is an envelope whose signature is good.
 type Submission struct {
 	Encoded []byte
-	Entries []chain.Entry
-	Ids     []chain.MoveID
+	Entries []ledger.Prepared
+}
+
+// NewSubmission prepares the entries of one envelope, so that the leader's own goroutine need not.
+func NewSubmission(id chain.ID, entries ...chain.Entry) Submission {
+	s := Submission{Entries: make([]ledger.Prepared, len(entries))}
+	for i, e := range entries {
+		s.Entries[i] = ledger.Prepare(id, e)
+	}
+	return s
+}
+
+// AppendMoves lists the submission's moves for [ledger.Ledger.Locate].
+func (s Submission) AppendMoves(list []*ledger.Prepared) []*ledger.Prepared {
+	for i := range s.Entries {
+		list = append(list, &s.Entries[i])
+	}
+	return list
 }
 
 // Named reports whether the submission is a user move with a reference.
@@ -50,8 +66,8 @@ func NewPending(s Submission, done func(Decision)) *Pending {
 // answerIfSaved answers a submission whose moves are all in committed blocks, and reports whether they are. That holds whoever leads, so it
 // waits for no block. If a leader is lost during a commit, its successor gets all the moves of that block again.
 func (p *Pending) answerIfSaved(l *ledger.Ledger) bool {
-	for i, e := range p.Entries {
-		height := l.AppliedAt(e.ID(l.ID()))
+	for i := range p.Entries {
+		height := l.AppliedAt(p.Entries[i].ID())
 		if height == 0 {
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,11 +17,36 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// BenchmarkExodus reports the processor time of the steps that a leader takes one after another, for each withdrawal.
+// BenchmarkExodus has only withdrawals, from senders of whom a few are far busier than the rest.
 func BenchmarkExodus(b *testing.B) {
-	const users, perBlock = 3_000_000, 20_000
 	c := chain.Reference()
-	c.BlockMoves, c.Bond = 49_152, 1
+	c.BlockMoves = 49_152
+	benchmarkBlocks(b, c, func(busy, _ func() chain.Key) (chain.Key, chain.Move) {
+		sender := busy()
+		return sender, chain.Withdraw{To: sender, Amount: 1}
+	})
+}
+
+// BenchmarkMix has transfers, withdrawals and deposits on a continuous chain. Half of the senders are any account at all.
+// No seat votes, so run it with -benchtime 50x or less, or the guard fills.
+func BenchmarkMix(b *testing.B) {
+	benchmarkBlocks(b, chain.Continuous.Fill(chain.Continuous.Base()), func(busy, anyone func() chain.Key) (chain.Key, chain.Move) {
+		sender := [...]func() chain.Key{busy, anyone}[rand.IntN(2)]()
+		switch percent := rand.IntN(100); {
+		case percent < 63:
+			return sender, chain.Transfer{To: busy(), Amount: 1}
+		case percent < 90:
+			return sender, chain.Withdraw{To: sender, Amount: 1}
+		}
+		return sender, chain.Deposit{To: sender, Amount: 1}
+	})
+}
+
+// benchmarkBlocks reports the processor time of the steps that a leader takes one after another, for each move.
+func benchmarkBlocks(b *testing.B, c chain.Constants, draw func(busy, anyone func() chain.Key) (chain.Key, chain.Move)) {
+	b.Helper()
+	const users, perBlock = 3_000_000, 20_000
+	c.Bond = 1
 	g := &genesis.Genesis{Constants: c, Seats: []genesis.Seat{{Account: 0, Stake: 99}}}
 	for i := range uint64(users) {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: sha256.Sum256(binary.AppendUvarint(nil, i)), Ledger: 1e8})
@@ -40,15 +66,25 @@ func BenchmarkExodus(b *testing.B) {
 		spent[step] += time.Duration(after.Nano() - before.Nano())
 	}
 	p, senders := pool.New[int](), rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, users-1)
-	entries := make([]chain.Entry, perBlock)
+	busy := func() chain.Key { return g.Accounts[senders.Uint64()*2654435761%users].Key }
+	anyone := func() chain.Key { return g.Accounts[rand.IntN(users)].Key }
+	entries, moves := make([]chain.Entry, perBlock), make([]*ledger.Prepared, perBlock)
 	for b.Loop() {
 		for i := range entries {
-			key := g.Accounts[senders.Uint64()*2654435761%users].Key
-			entries[i] = chain.Entry{Sender: key, Expiry: l.Height() + 100, Salt: rand.Uint64(), Move: chain.Withdraw{To: key, Amount: 1}}
+			sender, move := draw(busy, anyone)
+			entries[i] = chain.Entry{Sender: sender, Expiry: l.Height() + 100, Salt: rand.Uint64(), Move: move}
 		}
-		timed("admit", func() {
+		timed("prepare", func() {
 			for i, e := range entries {
-				_ = p.Add(l, e, i) // A refusal shows in the size of the block.
+				moves[i] = new(ledger.Prepare(l.ID(), e))
+			}
+		})
+		timed("admit", func() {
+			for some := range slices.Chunk(moves, ledger.PrefetchMoves) {
+				l.Locate(some)
+				for _, m := range some {
+					_ = p.AddPrepared(l, m, 0) // A refusal shows in the size of the block.
+				}
 			}
 		})
 		var block *chain.Block

@@ -14,11 +14,11 @@ func newExpiries[T any]() expiries[T] {
 }
 
 func (x expiries[T]) add(m *userMove[T]) {
-	head := x.rings[m.entry.Expiry]
+	head := x.rings[m.Expiry]
 	if head == nil {
 		head = new(userMove[T])
-		head.previous, head.next, x.rings[m.entry.Expiry] = head, head, head
-		x.heights.ReplaceOrInsert(m.entry.Expiry)
+		head.previous, head.next, x.rings[m.Expiry] = head, head, head
+		x.heights.ReplaceOrInsert(m.Expiry)
 	}
 	m.previous, m.next = head.previous, head
 	m.previous.next, head.previous = m, m
@@ -27,8 +27,8 @@ func (x expiries[T]) add(m *userMove[T]) {
 func (x expiries[T]) remove(m *userMove[T]) {
 	m.previous.next, m.next.previous = m.next, m.previous
 	if m.previous == m.next {
-		delete(x.rings, m.entry.Expiry)
-		x.heights.Delete(m.entry.Expiry)
+		delete(x.rings, m.Expiry)
+		x.heights.Delete(m.Expiry)
 	}
 	m.previous, m.next = nil, nil
 }

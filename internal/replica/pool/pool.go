@@ -39,8 +39,8 @@ func New[T any]() *Pool[T] { return &Pool[T]{users: newUserLane[T]()} }
 const maxTickets, maxPageTickets = 16, 256
 
 // Screen gives the reason why a pool would not keep a move, whatever room it had.
-func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {
-	switch reason := l.Screen(e); {
+func Screen(l *ledger.Ledger, e *ledger.Prepared) chain.Reason {
+	switch reason := l.ScreenPrepared(e); {
 	case reason == chain.OK && chain.DataMessages(e.Move) > 0 && !guestTakesData(l):
 		return chain.NotEnabled
 	case reason != chain.OK || !e.Move.Kind().Game():
@@ -61,14 +61,19 @@ func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {
 // Add keeps a move for a later Build, which will answer it, or refuses it now.
 // A refusal is judged against l, and is only as current as l is.
 func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
+	return p.AddPrepared(l, new(ledger.Prepare(l.ID(), e)), ticket)
+}
+
+// AddPrepared is Add for a move that was prepared on its way here.
+func (p *Pool[T]) AddPrepared(l *ledger.Ledger, e *ledger.Prepared, ticket T) chain.Reason {
 	if reason := Screen(l, e); reason != chain.OK {
 		return reason
 	}
 	if e.Move.Kind() == chain.KindPayPage {
-		return p.pages.add(e, ticket)
+		return p.pages.add(e.Entry, ticket)
 	}
 	if e.Move.Kind().Amending() {
-		return p.amending.add(e, ticket)
+		return p.amending.add(e.Entry, ticket)
 	}
 	p.added++
 	return p.users.add(l, e, ticket)
@@ -76,7 +81,10 @@ func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
 
 // Sated says that further moves must wait until a block has been built. A bid costs nothing if it is void
 // by then, as one sale can make any number of them. So those of one block must not be enough to fill a queue.
-func (p *Pool[T]) Sated() bool { return p.added >= maxBids }
+func (p *Pool[T]) Sated() bool { return p.Appetite() <= 0 }
+
+// Appetite is how many more users' moves it takes until it is Sated.
+func (p *Pool[T]) Appetite() int { return maxBids - p.added }
 
 // Record has the blocks to come record the state after an epoch. The caller
 // vouches that a majority of the replicas holds it.
@@ -117,4 +125,4 @@ func (p *Pool[T]) Drain() []T {
 }
 
 // Len is how many moves wait.
-func (p *Pool[T]) Len() int { return len(p.pages.waiting) + len(p.users.byID) }
+func (p *Pool[T]) Len() int { return len(p.pages.waiting) + p.users.count }

@@ -10,15 +10,13 @@ import (
 // A block's price of entry is a cent above the marginal bid for whatever ran out: slots, room in the inbox, or steps for calls.
 // A bid costs nothing until it is taken. So those that wait set only the rate of their own queue, and the best of them sets none.
 
-func (m *userMove[T]) bid() uint64 { return m.entry.Tip / m.units }
-
 // price is asked once the block is filled.
 func (f *filling[T]) price() (p rates.Rates) {
 	u, c := f.lane, f.ledger.Constants()
-	paid := f.bidsTaken(u.paying()...)
+	paid := f.bidsTaken(paying...)
 	if f.room() == 0 {
 		p.Slot = outbid(paid)
-		if len(f.taken[&u.free]) > len(paid)+1 {
+		if len(f.queues[freeQueue].taken) > len(paid)+1 {
 			p.Slot = 1 // Free withdrawals get more than their half only when no bidder is left.
 		}
 	}
@@ -33,28 +31,28 @@ func (f *filling[T]) price() (p rates.Rates) {
 
 	// The next block that has room in the inbox has at least this much for bidders.
 	room := max(min(least, int(c.PlacesReserve())/2), 1)
-	if f.waiting[&u.free] {
+	if f.queues[freeQueue].stopped {
 		p.Slot = max(p.Slot, 1)
 	}
-	if f.waiting[&u.withdrawals] || f.waiting[&u.quoted] {
-		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.quoted, &u.withdrawals, &u.transfers)))
-		p.WithdrawalSlot = marginalPlace(&u.withdrawals, room)
+	if f.queues[withdrawalQueue].stopped || f.queues[quotedQueue].stopped {
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(quotedQueue, withdrawalQueue, transferQueue)))
+		p.WithdrawalSlot = u.marginalPlace(withdrawalQueue, room)
 	}
-	if f.waiting[&u.transfers] {
-		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.transfers)))
-		p.TransferSlot = marginalPlace(&u.transfers, room)
+	if f.queues[transferQueue].stopped {
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(transferQueue)))
+		p.TransferSlot = u.marginalPlace(transferQueue, room)
 	}
 
 	// One call can be alone in its block, so if the price followed those taken, every caller would raise it for the next.
 	steps := min(c.ReleasedSteps(rates.Hold), c.BlockSteps)
-	p.CallUnit = marginal(steps, func(m *userMove[T]) uint64 { return m.steps }, &u.calls, &u.deployments)
+	p.CallUnit = u.marginal(steps, func(m *userMove[T]) uint64 { return m.steps }, callQueue, deploymentQueue)
 	return p
 }
 
 // bidsTaken lists the bids that the block took from some queues, the lowest first.
-func (f *filling[T]) bidsTaken(queues ...*userQueue[T]) (bids []uint64) {
+func (f *filling[T]) bidsTaken(queues ...queueID) (bids []uint64) {
 	for _, q := range queues {
-		bids = append(bids, f.taken[q]...)
+		bids = append(bids, f.queues[q].taken...)
 	}
 	slices.Sort(bids)
 	return bids
@@ -69,22 +67,24 @@ func outbid(bids []uint64) uint64 {
 }
 
 // marginalPlace beats the bid that is to take the last of so many places. It takes two to set a price, since one may be void.
-func marginalPlace[T any](q *userQueue[T], places int) uint64 {
-	return marginal(uint64(max(places, 2)), func(*userMove[T]) uint64 { return 1 }, q)
+func (u *userLane[T]) marginalPlace(q queueID, places int) uint64 {
+	return u.marginal(uint64(max(places, 2)), func(*userMove[T]) uint64 { return 1 }, q)
 }
 
 // mostPriced bounds the moves that a price looks at, so that no crowd makes a block slow to build.
 const mostPriced = 4096
 
 // marginal beats the first waiting bid at which those before it, and itself, use up some room that the queues share. It is 0 if all of them do not.
-func marginal[T any](room uint64, size func(*userMove[T]) uint64, queues ...*userQueue[T]) uint64 {
+func (u *userLane[T]) marginal(room uint64, size func(*userMove[T]) uint64, queues ...queueID) uint64 {
 	var best []*userMove[T]
 	for _, q := range queues {
 		var used, seen uint64
-		q.Ascend(func(m *userMove[T]) bool {
+		for m := range u.queues[q].all {
 			best, used, seen = append(best, m), used+size(m), seen+1
-			return (used < room || seen == 1) && seen < mostPriced
-		})
+			if used >= room && seen > 1 || seen == mostPriced {
+				break
+			}
+		}
 	}
 	slices.SortStableFunc(best, func(a, b *userMove[T]) int { return cmp.Compare(b.bid(), a.bid()) })
 	var used uint64

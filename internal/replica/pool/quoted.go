@@ -15,17 +15,16 @@ import (
 // whatever became of the other bids. The block's other moves then cannot void their quotes.
 // The rest still bid with the others, in their order.
 func (f *filling[T]) serveQuotedFirst(slots int) {
-	queue := &f.lane.quoted
-	if queue.Len() == 0 {
+	if f.lane.queues[quotedQueue].len() == 0 {
 		return
 	}
 	rivals := f.bestBids(slots)
 	for taken, ahead := 0, 0; ; {
-		m := f.best([]*userQueue[T]{queue})
+		m := f.best(quotedQueue)
 		if m == nil {
 			return
 		}
-		for ahead < len(rivals) && rivals[ahead].before(m) {
+		for ahead < len(rivals) && rivals[ahead].before(m.rank) {
 			ahead++
 		}
 		if taken+ahead >= slots {
@@ -39,24 +38,24 @@ func (f *filling[T]) serveQuotedFirst(slots int) {
 
 // bestBids lists in order at least the first n of the paying moves that carry no quotes.
 func (f *filling[T]) bestBids(n int) (best []*userMove[T]) {
-	for _, q := range f.lane.paying() {
-		if q != &f.lane.quoted {
+	for _, q := range paying {
+		if q != quotedQueue {
 			most := len(best) + n
-			q.Ascend(func(m *userMove[T]) bool {
-				if m.entry.Expiry >= f.height {
+			f.lane.queues[q].all(func(m *userMove[T]) bool {
+				if m.Expiry >= f.height {
 					best = append(best, m)
 				}
 				return len(best) < most
 			})
 		}
 	}
-	slices.SortFunc(best, (*userMove[T]).compare)
+	slices.SortFunc(best, func(a, b *userMove[T]) int { return a.compare(b.rank) })
 	return best
 }
 
 // dropQuoted answers the quoted withdrawals that a block has left out.
 func (u *userLane[T]) dropQuoted() {
-	for m, ok := u.quoted.Min(); ok; m, ok = u.quoted.Min() {
-		u.answer(m, chain.Receipt{Reason: chain.Busy})
+	for q := &u.queues[quotedQueue]; q.len() > 0; {
+		u.answer(q.first(), chain.Receipt{Reason: chain.Busy})
 	}
 }

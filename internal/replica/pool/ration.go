@@ -13,9 +13,9 @@ func (p *Pool[T]) RationLeft() rates.Ration { return p.users.ration }
 // rationAllows reports whether a block may take a move. The last may overdraw the ration, or a long call might never fit.
 func (u *userLane[T]) rationAllows(m *userMove[T]) bool {
 	switch m.queue {
-	case &u.rekeys:
+	case rekeyQueue:
 		return true
-	case &u.free:
+	case freeQueue:
 		return u.ration.Free > 0 || m.turn <= u.ration.RestedSince
 	}
 	return u.ration.Paid > 0
@@ -23,9 +23,9 @@ func (u *userLane[T]) rationAllows(m *userMove[T]) bool {
 
 func (u *userLane[T]) spendRation(m *userMove[T]) {
 	switch m.queue {
-	case &u.free:
+	case freeQueue:
 		u.ration.Free--
-	case &u.quoted:
+	case quotedQueue:
 		u.ration.Paid -= 2
 	default:
 		u.ration.Paid -= m.slots

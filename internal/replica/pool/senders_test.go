@@ -29,17 +29,17 @@ func TestTheTotalsAreThoseOfTheMovesThatWait(t *testing.T) {
 		moves := []chain.Move{chain.Withdraw{To: to, Amount: 1}, chain.Pay{To: to, Amount: 3}, chain.Stake{Amount: 5}}
 		if seed >= 40 {
 			moves = append(moves, chain.Rekey{Key: to}, chain.Rekey{Key: to})
-			p.users.free.limit = 1 // The close of an epoch can take the queue past that, but no newcomer may.
+			p.users.queues[freeQueue].limit = 1 // The close of an epoch can take the queue past that, but no newcomer may.
 		}
 		for range 20 {
 			for range 5 {
 				e := chain.Entry{Sender: g.Accounts[rng.IntN(6)].Key, Expiry: l.Height() + 9, Tip: rng.Uint64N(3) / 2, Move: moves[rng.IntN(len(moves))]}
-				most := max(p.users.free.Len(), p.users.free.limit)
+				most := max(p.users.queues[freeQueue].len(), p.users.queues[freeQueue].limit)
 				for range 1 + rng.IntN(2) {
 					_ = p.Add(l, e, 0) // a refusal must leave the totals right too
 				}
 				p.users.check(t, l)
-				if p.users.free.Len() > most {
+				if p.users.queues[freeQueue].len() > most {
 					t.Fatalf("seed %d: a queue that was full has grown", seed)
 				}
 			}
@@ -59,35 +59,44 @@ func (u *userLane[T]) checkRekeysOfANewEpoch(t *testing.T, l *ledger.Ledger) {
 	}
 	u.promoteFree(l)
 	u.check(t, l)
-	for _, m := range list(u.bids.BTreeG) {
-		if estimate, _ := l.Estimate(m.entry); estimate.Free && u.senders[m.entry.Sender].forSeat&freeRekey == 0 {
+	for m := range u.queues[plainQueue].all {
+		if estimate, _ := l.Estimate(m.Entry); estimate.Free && u.senders[m.account].forSeat&freeRekey == 0 {
 			t.Fatalf("a seat's free rekey is left among the bids: %+v", m)
 		}
 	}
 }
 
 func (u *userLane[T]) check(t *testing.T, l *ledger.Ledger) {
-	senders, copies := map[chain.Key]sender{}, 0
-	for _, m := range u.byID {
-		s, free := senders[m.entry.Sender], m.queue == &u.free
-		senders[m.entry.Sender] = sender{moves: s.moves + 1, cost: s.cost + m.cost, hasFree: s.hasFree || free, forSeat: s.forSeat | m.forSeat}
+	senders, copies := map[chain.Account]sender{}, 0
+	var named []*userMove[T]
+	for _, m := range u.byName {
+		for ; m != nil; m = m.sibling {
+			named = append(named, m)
+		}
+	}
+	for _, m := range named {
+		if m.sender != u.senders[m.account] || u.waitingAs(m.name(), m.way) != m {
+			t.Fatalf("the indexes have lost %+v", m)
+		}
+		s, free := senders[m.account], m.queue == freeQueue
+		senders[m.account] = sender{moves: s.moves + 1, cost: s.cost + m.cost, hasFree: s.hasFree || free, forSeat: s.forSeat | m.forSeat}
 		copies += len(m.tickets) - 1
-		if account, _ := l.Account(m.entry.Sender); free && (m.cost != 0 || m.units != 1 || !account.Withdrew && m.turn != account.LastFree) {
+		if account, _ := l.Account(m.Sender); free && (m.cost != 0 || m.units != 1 || !account.Withdrew && m.turn != account.LastFree) {
 			t.Fatalf("a free withdrawal waits as %+v", m)
 		}
-		if first := m.queue == &u.rekeys; first != (m.forSeat == freeRekey) || first && m.cost != 0 || s.forSeat&m.forSeat != 0 {
+		if first := m.queue == rekeyQueue; first != (m.forSeat == freeRekey) || first && m.cost != 0 || s.forSeat&m.forSeat != 0 {
 			t.Fatalf("a move waits as %+v, beside its sender's %+v", m, s)
 		}
-		if !free && m.turn > u.senders[m.entry.Sender].lastTurn {
+		if !free && m.turn > u.senders[m.account].lastTurn {
 			t.Fatalf("its sender's next move would go before %+v", m)
 		}
 	}
-	queued := u.free.Len() + u.rekeys.Len()
-	for _, q := range u.paying() {
-		queued += q.Len()
+	queued := 0
+	for _, q := range u.queues {
+		queued += q.len()
 	}
-	if queued != len(u.byID) {
-		t.Fatalf("%d moves wait, and the queues hold %d", len(u.byID), queued)
+	if queued != len(named) || queued != u.count {
+		t.Fatalf("%d moves wait, and the queues hold %d", len(named), queued)
 	}
 	if copies != u.copies || len(senders) != len(u.senders) {
 		t.Fatalf("it counts %d copies and %d senders, not %d and %d", u.copies, len(u.senders), copies, len(senders))

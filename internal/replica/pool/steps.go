@@ -16,7 +16,7 @@ func (f *filling[T]) saveFor(m *userMove[T], released uint64) {
 	if !f.saving {
 		f.lane.spare = min(f.lane.spare+f.ledger.Constants().ReleasedSteps(1)/4, released)
 	}
-	f.passed[m.queue], f.saving = m, true
+	f.queues[m.queue].passed, f.saving = m, true
 }
 
 // mostSavedFor is the largest call for which lower bids wait while steps are released. On an hourly chain a
@@ -30,12 +30,12 @@ func mostSavedFor(c chain.Constants) uint64 {
 
 // expiresBeforeItFits reports whether an hourly epoch releases a call's steps too late. Nobody waits for such a call either.
 func (f *filling[T]) expiresBeforeItFits(m *userMove[T]) bool {
-	if m.queue != &f.lane.calls || f.ledger.Constants().Continuous() {
+	if m.queue != callQueue || f.ledger.Constants().Continuous() {
 		return false
 	}
 	c := f.ledger.Constants()
 	open, _ := f.ledger.Epoch(f.ledger.OpenEpoch())
-	return m.entry.Expiry < open.DueAt(c) && f.ledger.UsedSteps()+m.steps > c.ReleasedSteps(max(m.entry.Expiry, f.height)+1-open.OpenedAt)
+	return m.Expiry < open.DueAt(c) && f.ledger.UsedSteps()+m.steps > c.ReleasedSteps(max(m.Expiry, f.height)+1-open.OpenedAt)
 }
 
 // commonSteps is how many of the open epoch's steps may go to anything but withdrawals.
@@ -61,7 +61,7 @@ func (f *filling[T]) commonStepsLeft() uint64 { return f.common - min(f.common, 
 
 // needsCommonSteps is how many of those a move takes.
 func (m *userMove[T]) needsCommonSteps() uint64 {
-	if kind := m.entry.Move.Kind(); kind == chain.KindTransfer || kind == chain.KindDeposit {
+	if kind := m.Move.Kind(); kind == chain.KindTransfer || kind == chain.KindDeposit {
 		return abi.BasicAllowance
 	}
 	return m.steps

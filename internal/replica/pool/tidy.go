@@ -27,10 +27,10 @@ func (p *Pool[T]) Tidy(l *ledger.Ledger) {
 	u.expire(l.Height(), tidyStep)
 	n := min(tidyStep, len(u.doubtful))
 	for _, m := range u.doubtful[:n] {
-		if u.byID[m.key] != m {
+		if m.sender == nil {
 			continue // It has left by another way.
 		}
-		if _, reason := l.Estimate(m.entry); reason != chain.OK && reason != chain.Busy {
+		if _, reason := l.EstimatePrepared(&m.Prepared); reason != chain.OK && reason != chain.Busy {
 			u.answer(m, chain.Receipt{Reason: reason})
 		}
 	}
@@ -54,12 +54,12 @@ func (u *userLane[T]) expire(height uint64, most int) {
 
 // excuse corrects the refusal of a move whose sender can pay for it, but whose money may be held for moves that have expired, or for a rival.
 func (u *userLane[T]) excuse(l *ledger.Ledger, m *userMove[T], reason chain.Reason) chain.Reason {
-	rival := u.byID[bidKey{m.key.name, m.key.reference, tipped}]
-	outbid := rival != nil && rival.id != m.id && m.key.way == untipped
+	rival := u.waitingAs(m.name(), tipped)
+	outbid := rival != nil && rival.ID() != m.ID() && m.way == untipped
 	if reason != chain.NoFunds || !outbid && u.oldestExpired(l.Height()) == nil {
 		return reason
 	}
-	if _, alone := l.Estimate(m.entry); alone != chain.OK {
+	if _, alone := l.EstimatePrepared(&m.Prepared); alone != chain.OK {
 		return alone
 	}
 	return chain.Busy
@@ -68,10 +68,10 @@ func (u *userLane[T]) excuse(l *ledger.Ledger, m *userMove[T], reason chain.Reas
 // spent reports whether a block steps over a move as dead. Once it has refused many, it tries no
 // more of a sender that has had one refused. So only a sender's own void bids can delay its others.
 func (f *filling[T]) spent(m *userMove[T]) bool {
-	if m.entry.Expiry < f.height {
+	if m.Expiry < f.height {
 		return true
 	}
-	if f.refusals < mostCleared || m.key.way == quoted || !f.failed[m.entry.Sender] {
+	if f.refusals < mostCleared || m.way == quoted || !f.failed[m.account] {
 		return false
 	}
 	f.lane.doubtful = append(f.lane.doubtful, m)
@@ -80,8 +80,8 @@ func (f *filling[T]) spent(m *userMove[T]) bool {
 
 // noteVoid follows a refusal. That of a quoted withdrawal says nothing about its sender, and those never pile up.
 func (f *filling[T]) noteVoid(m *userMove[T]) {
-	if m.key.way != quoted {
+	if m.way != quoted {
 		f.refusals++
-		f.failed[m.entry.Sender] = true
+		f.failed[m.account] = true
 	}
 }

@@ -57,13 +57,24 @@ func (a *accounts) key(i chain.Account) chain.Key {
 	return a.opened.at(int(i) - len(a.founders))
 }
 
+// start is where the search for a key begins.
+func (a *accounts) start(key chain.Key) (*shard, uint64) {
+	hash := maphash.Comparable(a.seed, key)
+	return &a.shards[hash%indexShards], hash / indexShards
+}
+
+func (s *shard) at(i uint64) *uint32 { return &s.slots[i&uint64(len(s.slots)-1)] }
+
+// home is the first slot that the search for a key reads.
+func (a *accounts) home(key chain.Key) *uint32 {
+	s, i := a.start(key)
+	return s.at(i)
+}
+
 // slot is where key is, or else where it would go.
 func (a *accounts) slot(key chain.Key) (*shard, *uint32) {
-	hash := maphash.Comparable(a.seed, key)
-	s := &a.shards[hash%indexShards]
-	for i := hash / indexShards; ; i++ {
-		slot := &s.slots[i&uint64(len(s.slots)-1)]
-		if *slot == 0 || a.key(chain.Account(*slot-1)) == key {
+	for s, i := a.start(key); ; i++ {
+		if slot := s.at(i); *slot == 0 || a.key(chain.Account(*slot-1)) == key {
 			return s, slot
 		}
 	}

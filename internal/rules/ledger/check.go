@@ -103,8 +103,8 @@ type usage struct {
 	witnessing chain.Move // its outage, resume or relist, or nil
 }
 
-// check returns the effect of adding a move to a block, or the reason to refuse it.
-func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
+// check returns the effect of adding a move to a block, or the reason to refuse it. Only a user's move needs its id.
+func check(v view, used usage, e chain.Entry, id chain.MoveID) (effect, chain.Reason) {
 	if reason := screen(v, e); reason != chain.OK {
 		return nil, reason
 	}
@@ -120,7 +120,7 @@ func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		return checkAmending(v, used, e.Move)
 	}
 	if !e.Move.Kind().Game() {
-		return checkUserMove(v, used, e)
+		return checkUserMove(v, used, e, id)
 	}
 	if c := v.Constants(); used.moves >= c.BlockMoves || c.LaneFull(used.laneMoves, used.laneBytes) {
 		return nil, chain.Busy

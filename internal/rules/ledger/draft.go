@@ -14,6 +14,7 @@ type Draft struct {
 	time    int64
 	before  counters
 	undo    []func()
+	view    moveView // It is here so that no check allocates one.
 	entries []chain.Entry
 	outcome chain.Outcome
 
@@ -47,8 +48,9 @@ func (d *Draft) Room() int { return int(d.l.constants.BlockMoves - d.used.moves)
 
 // Grow sets memory aside for so many more moves.
 func (d *Draft) Grow(moves int) {
-	const undosOfAWithdrawal = 3
+	const undosOfAWithdrawal = 2
 	d.entries, d.undo = slices.Grow(d.entries, moves), slices.Grow(d.undo, undosOfAWithdrawal*moves)
+	d.outcome.Messages, d.outcome.Charges = slices.Grow(d.outcome.Messages, moves), slices.Grow(d.outcome.Charges, moves)
 }
 
 // Size is how many bytes the block's entries take so far.
@@ -64,13 +66,17 @@ func (d *Draft) LaneFull() bool { return d.l.constants.LaneFull(d.used.laneMoves
 
 // Try adds a move to the block, or says why not. Busy means that the move
 // does not fit this block, but may fit a later one.
-func (d *Draft) Try(e chain.Entry) chain.Reason {
-	apply, reason := check(d.l, d.used, e)
+func (d *Draft) Try(e chain.Entry) chain.Reason { return d.TryPrepared(new(d.l.prepareToCheck(e))) }
+
+// TryPrepared is Try for a prepared move.
+func (d *Draft) TryPrepared(e *Prepared) chain.Reason {
+	d.view = moveView{d.l, e}
+	apply, reason := check(&d.view, d.used, e.Entry, e.id)
 	if reason != chain.OK {
 		return reason
 	}
 	apply(d)
-	d.entries = append(d.entries, e)
+	d.entries = append(d.entries, e.Entry)
 	if e.Move.Kind().Amending() {
 		d.used.amended = true
 		return chain.OK
@@ -128,6 +134,7 @@ func (d *Draft) endBlock() *chain.Block {
 	} else if d.downloadsAreOver() {
 		l.keeping = 0
 	}
+	out.Messages, out.Charges = nilIfEmpty(out.Messages), nilIfEmpty(out.Charges)
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
 	out.Standing, out.Progress, out.Amended = l.Standing(), l.Progress(), l.Amended()
 	l.head = chain.Header{
@@ -137,6 +144,14 @@ func (d *Draft) endBlock() *chain.Block {
 	l.recent.end(l.head)
 	d.noteIncarnation()
 	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}
+}
+
+// nilIfEmpty undoes Grow, so that a block equals its decoded copy.
+func nilIfEmpty[T any](list []T) []T {
+	if len(list) == 0 {
+		return nil
+	}
+	return list
 }
 
 // parent is what the next block's header names.
@@ -166,6 +181,8 @@ func (d *Draft) rollBack() {
 	for i := len(d.undo) - 1; i >= 0; i-- {
 		d.undo[i]()
 	}
+	l.applied.forget(d.height)
+	l.references.forget(d.height)
 	l.counters = d.before
 	for _, g := range l.games {
 		g.Rollback()

@@ -129,7 +129,7 @@ func (l *Ledger) redraft(h chain.Header, entries []chain.Entry) (*Draft, error) 
 	d.Record(h.Recorded)
 	d.noTick = !h.Tick
 	d.Grow(len(entries))
-	for i, e := range entries {
+	for i, e := range l.preparing(entries) {
 		if reason := d.replay(e); reason != chain.OK {
 			d.rollBack()
 			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, explain(e.Move, reason))
@@ -148,11 +148,11 @@ func explain(move chain.Move, reason chain.Reason) error {
 }
 
 // replay adds an entry of a committed block.
-func (d *Draft) replay(e chain.Entry) chain.Reason {
+func (d *Draft) replay(e *Prepared) chain.Reason {
 	if e.Move.Kind().Leaders() {
 		return d.Lead(e.Move)
 	}
-	return d.Try(e)
+	return d.TryPrepared(e)
 }
 
 // ID is the chain's id.

@@ -98,7 +98,12 @@ type Estimate struct {
 // out only whether the move was applied before, and whether a block has room.
 // It also refuses a sale that was quoted before a rise of the fee, and an unstake that disarms a seat.
 func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
-	t, reason := termsOf(l, e)
+	return l.EstimatePrepared(&Prepared{Entry: e})
+}
+
+// EstimatePrepared is Estimate for a prepared move.
+func (l *Ledger) EstimatePrepared(e *Prepared) (Estimate, chain.Reason) {
+	t, reason := termsOf(moveView{l, e}, e.Entry)
 	if reason != chain.OK {
 		return Estimate{}, reason
 	}
@@ -111,8 +116,7 @@ func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
 	return Estimate{Cost: t.cost(), Free: t.free}, chain.OK
 }
 
-func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
-	id := e.ID(v.ID())
+func checkUserMove(v view, used usage, e chain.Entry, id chain.MoveID) (effect, chain.Reason) {
 	if v.AppliedAt(id) != 0 {
 		return nil, chain.Duplicate
 	}
@@ -136,10 +140,6 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		if !named.IsZero() {
 			l.references.add(reference{t.sender.Index, named}, d.height)
 		}
-		d.onUndo(func() {
-			l.applied.forget(d.height)
-			l.references.forget(d.height)
-		})
 	}, chain.OK
 }
 

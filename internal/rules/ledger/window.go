@@ -49,6 +49,14 @@ func (w *window[K]) locate(key K) (*windowShard, uint32) {
 	return &w.shards[shard], hash
 }
 
+// home is the first slot that the search for a key reads, or nil if it reads none.
+func (w *window[K]) home(key K) *windowSlot {
+	if s, hash := w.locate(key); s.used > 0 {
+		return s.at(hash)
+	}
+	return nil
+}
+
 // heightOf is the height of the block that added a key, or 0.
 func (w *window[K]) heightOf(key K) uint64 {
 	s, hash := w.locate(key)
