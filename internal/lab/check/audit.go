@@ -17,8 +17,8 @@ type bank struct {
 	rawCalls bool
 }
 
-func (c *checker) newBank() *bank {
-	return &bank{founded: c.Genesis.Balances(), later: map[chain.Account]uint64{}, calls: c.calls, rawCalls: c.Note.FaultyGuest}
+func (c *checker) newBank(calls []callEffect) *bank {
+	return &bank{founded: c.Genesis.Balances(), later: map[chain.Account]uint64{}, calls: calls, rawCalls: c.Note.FaultyGuest}
 }
 
 func (b *bank) balance(a chain.Account) uint64 {
@@ -96,7 +96,7 @@ type settlements map[uint64][]settlement
 // audit matches every payout with its request. It also holds the escrow to
 // what Kestrel owes: its balances, what applications hold, and the withdrawals accepted but not paid.
 func (c *checker) audit() settlements {
-	bank, all := c.newBank(), settlements{}
+	bank, all := c.newBank(c.calls), settlements{}
 	var owed, gap, confirmed uint64
 	for _, balance := range bank.founded {
 		owed += balance

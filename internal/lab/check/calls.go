@@ -32,26 +32,34 @@ type callWatcher struct {
 	holdings map[uint32]uint64 // what each application has taken, less what it has paid
 }
 
-// watchCalls returns the effect of every call to an application, in order.
-func (c *checker) watchCalls(ctx context.Context, epochs []*epoch) ([]callEffect, error) {
-	if !epochs[len(epochs)-1].terms.Constants.Kernel() && !c.Note.FaultyGuest {
-		return nil, nil
+// hasCalls reports whether the books need the machine's word on some calls.
+func (c *checker) hasCalls() bool {
+	return c.terms[len(c.terms)-1].Constants.Kernel() || c.Note.FaultyGuest
+}
+
+// watchCalls returns the effect of every call to an application, in order, and the state after each closed epoch, whose balances it has checked.
+func (c *checker) watchCalls(ctx context.Context, epochs []*epoch) (calls []callEffect, ends []chain.StateRoot, _ error) {
+	if !c.hasCalls() {
+		return nil, nil, nil
 	}
-	w := &callWatcher{checker: c, bank: c.newBank(), holdings: map[uint32]uint64{}}
+	w := &callWatcher{checker: c, bank: c.newBank(nil), holdings: map[uint32]uint64{}}
 	state, _, err := machine.Genesis(c.Genesis.Guest, w.bank.founded)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, e := range epochs {
 		if w.live, err = machine.NewLive(state.Installed(e.terms.installedBy(e.number)), e.terms.Program, c.constants.TraceBits); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if err := w.watchEpoch(ctx, e); err != nil {
-			return nil, fmt.Errorf("running the calls of epoch %d: %w", e.number, err)
+			return nil, nil, fmt.Errorf("running the calls of epoch %d: %w", e.number, err)
 		}
-		state = w.live.End()
+		if state = w.live.End(); e.closed > 0 {
+			c.compareBalances(e, state, w.bank)
+			ends = append(ends, state.Root())
+		}
 	}
-	return w.bank.calls, nil
+	return w.bank.calls, ends, nil
 }
 
 func (w *callWatcher) watchEpoch(ctx context.Context, e *epoch) error {

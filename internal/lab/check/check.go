@@ -102,24 +102,31 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 	epochs := c.splitEpochs()
 
 	var (
-		wg       sync.WaitGroup
-		played   replayed
-		settled  settlements
-		truths   []truth
-		truthErr error
+		wg      sync.WaitGroup
+		played  replayed
+		settled settlements
+		truths  []truth
+		watched []chain.StateRoot
+
+		truthErr, callsErr error
 	)
 	wg.Go(func() { played = c.replay(newModel(c.Genesis, c.honest)) })
 	wg.Go(func() {
-		if c.calls, truthErr = c.watchCalls(ctx, epochs); truthErr == nil {
-			wg.Go(func() { settled = c.audit() })
-			truths, truthErr = c.execute(ctx, epochs)
+		if c.calls, watched, callsErr = c.watchCalls(ctx, epochs); callsErr == nil {
+			settled = c.audit()
 		}
 	})
+	wg.Go(func() { truths, truthErr = c.execute(ctx, epochs) })
 	applied := c.indexMoves()
 	traffic := c.checkSubmissions(applied)
 	wg.Wait()
-	if err := cmp.Or(c.readError(), truthErr); err != nil {
+	if err := cmp.Or(c.readError(), callsErr, truthErr); err != nil {
 		return nil, err
+	}
+	for i, end := range watched {
+		if end != truths[i].end {
+			c.report(WrongBalance, epochs[i].closed, "after epoch %d the machine has state %s call by call, and %s in a history", i+1, end, truths[i].end)
+		}
 	}
 	c.checkReads(applied, settled)
 	for i := range c.shortAnswers {

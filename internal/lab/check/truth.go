@@ -22,8 +22,9 @@ type truth struct {
 
 // execute runs each closed epoch from the genesis on, trusting no claim. The
 // end state alone would be far cheaper, but a lie can have the right end.
+// It checks the balances too, unless watchCalls does.
 func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error) {
-	bank := c.newBank()
+	bank := c.newBank(nil)
 	state, program, err := machine.Genesis(c.Genesis.Guest, bank.founded)
 	if err != nil {
 		return nil, err
@@ -41,7 +42,9 @@ func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error)
 		if err != nil {
 			return nil, fmt.Errorf("executing epoch %d: %w", e.number, err)
 		}
-		truths = append(truths, t)
+		if truths = append(truths, t); c.hasCalls() {
+			continue
+		}
 		for m := range e.messages {
 			bank.handle(m)
 		}

@@ -25,7 +25,7 @@ func (c *checker) checkWatchers(epochs []*epoch) (count int) {
 	if len(reads) == 0 {
 		return 0
 	}
-	newest, confirmed := c.newBank(), c.newBank()
+	newest, confirmed := c.newBank(c.calls), c.newBank(c.calls)
 	statuses := map[uint64][]uint32{} // by epoch
 	var confirmedEpoch uint64
 	for _, b := range c.blocks {
