@@ -27,6 +27,7 @@ type executor struct {
 	terms   *terms.Cache // It can fetch only after join.
 	options history.Options
 	thief   chain.Account
+	founded []genesis.Account
 
 	state   *machine.State // before the open epoch
 	inbox   []chain.Message
@@ -39,7 +40,7 @@ func newExecutor(g *genesis.Genesis, thief chain.Key, cores int) (executor, erro
 	if index < 0 {
 		return executor{}, errors.New("the genesis holds no attackers with this seed; use the seed that it was made with")
 	}
-	x := executor{thief: chain.Account(index), options: history.Options{Bits: g.Constants.TraceBits, Cores: cores}}
+	x := executor{thief: chain.Account(index), founded: g.Accounts, options: history.Options{Bits: g.Constants.TraceBits, Cores: cores}}
 	x.first = g.Terms()
 	x.terms = terms.NewCache(x.first, nil)
 	var err error
@@ -111,7 +112,7 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 	}
 	box, out := readOutbox(o.Epoch, end, x.inbox)
 	// Every earlier epoch is paid by now, so this one's withdrawals are the only call on the escrow.
-	t = &truth{History: x.history, outbox: box, terms: own, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, held: o.Escrow - out}
+	t = &truth{History: x.history, outbox: box, terms: own, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, founded: x.founded, held: o.Escrow - out}
 	if t.wrong, err = x.wrongGuests(ctx, o, own); err != nil {
 		return nil, false, err
 	}

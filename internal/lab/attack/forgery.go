@@ -107,6 +107,8 @@ func (f *forgery) tell() {
 		rewrite(func(r *chain.Record) { r.Status = abi.Overdraft })
 	case Redirect:
 		rewrite(func(r *chain.Record) { r.To = t.thief })
+	case WrongAsset:
+		rewrite(func(r *chain.Record) { r.To = t.inOtherAsset(r.To) })
 	case WrongInput:
 		rewrite(func(r *chain.Record) { r.Amount ^= 1 })
 	case WrongLength:

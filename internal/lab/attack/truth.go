@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
@@ -16,13 +17,14 @@ import (
 type truth struct {
 	*history.History
 	outbox
-	terms terms.Epoch
-	wrong map[Kind]*history.History // by the wrong guests, if it is next to a change of guest
-	epoch uint64
-	bits  int
-	span  chain.Span
-	thief chain.Account
-	held  uint64 // the money in Kestrel afterwards: escrow that no payout will ask for
+	terms   terms.Epoch
+	wrong   map[Kind]*history.History // by the wrong guests, if it is next to a change of guest
+	epoch   uint64
+	bits    int
+	span    chain.Span
+	thief   chain.Account
+	founded []genesis.Account
+	held    uint64 // the money in Kestrel afterwards: escrow that no payout will ask for
 }
 
 // outbox is an end state and its epoch's withdrawals.
@@ -58,6 +60,24 @@ func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outb
 		o.withdrawals = append(o.withdrawals, i)
 	}
 	return o, out
+}
+
+// inOtherAsset is another account that the genesis gives to the same key. Failing that it is any of another asset, or else the thief's.
+func (t *truth) inOtherAsset(a chain.Account) chain.Account {
+	var own genesis.Account
+	if int(a) < len(t.founded) {
+		own = t.founded[a]
+	}
+	found := t.thief
+	for i, other := range t.founded {
+		if other.Asset == own.Asset {
+			continue
+		}
+		if found = chain.Account(i); other.Key == own.Key {
+			break
+		}
+	}
+	return found
 }
 
 func (t *truth) lastLeaf() uint64 { return 1<<t.bits - 1 }

@@ -38,6 +38,7 @@ const (
 	OldGuest                // the first epoch of a new guest is executed by the old one
 	NewGuest                // the last epoch of the old guest installs the new one
 	OldScratch              // a new guest starts on the memory that its installation should clear
+	WrongAsset              // a withdrawal pays as many units to the same key, in another asset
 )
 
 // Start is when a group posts its false claims.
@@ -88,7 +89,7 @@ const (
 
 var (
 	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest", "nested", "failed_call"}
-	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage", "old_guest", "new_guest", "old_scratch"}
+	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage", "old_guest", "new_guest", "old_scratch", "wrong_asset"}
 	startWords  = []string{"soonest", "before_honest", "after_honest", "mid_window", "last_block", "all_at_last"}
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{

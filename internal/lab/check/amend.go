@@ -24,7 +24,9 @@ const (
 	fourthEdition = 4
 )
 
-func amends(kind chain.Kind) bool { return kind == chain.KindAmend || kind == chain.KindPiece }
+func amends(kind chain.Kind) bool {
+	return kind == chain.KindAmend || kind == chain.KindPiece || kind == chain.KindListAsset || kind == chain.KindSetIssuer
+}
 
 // played returns the constants of the epoch before the open one.
 func (m *model) played() *chain.Constants {
@@ -54,15 +56,8 @@ func (m *model) amend(move chain.Amend) *breach {
 	}
 	old, hash := m.inForce(), sha256.Sum256(move.Terms)
 	statement := append(binary.LittleEndian.AppendUint64(slices.Concat([]byte("kestrel amendment\x00"), m.id[:]), move.Serial), hash[:]...)
-	signed := map[chain.Key]bool{}
-	for _, a := range move.Approvals {
-		if signed[a.Key] || !slices.Contains(old.Council, a.Key) || !ed25519consensus.Verify(a.Key[:], statement, a.Signature[:]) {
-			return broke(IllegalMove, "%s is not in the council, is named twice, or did not sign that", a.Key)
-		}
-		signed[a.Key] = true
-	}
-	if len(signed) < old.Quorum {
-		return broke(IllegalMove, "%d of the council signed it, and %d must", len(signed), old.Quorum)
+	if b := m.checkQuorum(statement, move.Approvals); b != nil {
+		return b
 	}
 	if len(move.Terms) == 0 {
 		m.serial, m.announced, m.notice = move.Serial, nil, 0
@@ -88,6 +83,20 @@ func (m *model) amend(move chain.Amend) *breach {
 	}
 	next.repair = repairs(old, next)
 	m.serial, m.announced, m.notice, m.noticeAdded = move.Serial, next, m.UnbondBlocks, 0
+	return nil
+}
+
+func (m *model) checkQuorum(statement []byte, approvals []chain.Approval) *breach {
+	t, signed := m.inForce(), map[chain.Key]bool{}
+	for _, a := range approvals {
+		if signed[a.Key] || !slices.Contains(t.Council, a.Key) || !ed25519consensus.Verify(a.Key[:], statement, a.Signature[:]) {
+			return broke(IllegalMove, "%s is not in the council, is named twice, or did not sign that", a.Key)
+		}
+		signed[a.Key] = true
+	}
+	if len(signed) < t.Quorum {
+		return broke(IllegalMove, "%d of the council signed it, and %d must", len(signed), t.Quorum)
+	}
 	return nil
 }
 

@@ -5,20 +5,26 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
 // bank is Kestrel's balances.
 type bank struct {
-	founded []uint64                 // of the genesis's accounts
-	later   map[chain.Account]uint64 // of all others
-	calls   []callEffect             // of every call to an application
-	called  int                      // how many of those it has had
+	founded []uint64                            // of the genesis's accounts
+	later   map[chain.Account]uint64            // of all others
+	assets  map[chain.Account]chain.AssetNumber // of the purses among those
+	genesis []genesis.Account
+	calls   []callEffect // of every call to an application
+	called  int          // how many of those it has had
 	// rawCalls says that calls also has those to a raw guest, since the run's guest is meant to be faulty.
 	rawCalls bool
 }
 
 func (c *checker) newBank(calls []callEffect) *bank {
-	return &bank{founded: c.Genesis.Balances(), later: map[chain.Account]uint64{}, calls: calls, rawCalls: c.Note.FaultyGuest}
+	return &bank{
+		founded: c.Genesis.Balances(), later: map[chain.Account]uint64{},
+		assets: map[chain.Account]chain.AssetNumber{}, genesis: c.Genesis.Accounts, calls: calls, rawCalls: c.Note.FaultyGuest,
+	}
 }
 
 func (b *bank) balance(a chain.Account) uint64 {
@@ -26,6 +32,13 @@ func (b *bank) balance(a chain.Account) uint64 {
 		return b.founded[a]
 	}
 	return b.later[a]
+}
+
+func (b *bank) assetOf(a chain.Account) chain.AssetNumber {
+	if int(a) < len(b.genesis) {
+		return b.genesis[a].Asset
+	}
+	return b.assets[a]
 }
 
 // add changes a balance modulo 2^64.
@@ -44,6 +57,9 @@ func (b *bank) handle(m chain.Message) uint32 {
 	switch {
 	case m.IsData():
 		return abi.Invalid
+	case m.Type() == openMessage:
+		b.add(m.To, -b.balance(m.To))
+		b.assets[m.To] = chain.AssetNumber(m.Amount % mostAssets)
 	case m.App() > 0, m.Type() == abi.Call && b.rawCalls:
 		return b.call()
 	case debits && b.balance(m.From) < m.Amount:
@@ -75,6 +91,7 @@ func (b *bank) call() uint32 {
 // settlement is one withdrawal: what it deserves, and what became of it.
 type settlement struct {
 	from    chain.Account
+	asset   chain.AssetNumber
 	deserve chain.Record
 	quotes  []chain.Quote
 	tip     uint64
@@ -93,22 +110,21 @@ type settlement struct {
 // settlements are each epoch's withdrawals, by their numbers.
 type settlements map[uint64][]settlement
 
-// audit matches every payout with its request. It also holds the escrow to
-// what Kestrel owes: its balances, what applications hold, and the withdrawals accepted but not paid.
+// audit matches every payout with its request. It also keeps each asset's books.
 func (c *checker) audit() settlements {
 	bank, all := c.newBank(c.calls), settlements{}
-	var owed, gap, confirmed uint64
-	for _, balance := range bank.founded {
-		owed += balance
-	}
-	accounts := len(c.Genesis.Accounts)
+	var confirmed uint64
+	books, accounts := c.openBooks(), len(c.Genesis.Accounts)
 	for b := range c.wholeBlocks() {
 		o, signed, openings := &b.Outcome, withdrawalsIn(b), c.openingsIn(b, &accounts)
 		for _, m := range o.Messages {
+			if kind := m.Type(); (kind == abi.Deposit || kind == abi.Transfer || kind == abi.Withdraw) && bank.assetOf(m.From) != bank.assetOf(m.To) {
+				c.report(Conservation, b.Height, "message %+v moves asset %d into an account of asset %d", m, bank.assetOf(m.From), bank.assetOf(m.To))
+			}
 			switch status := bank.handle(m); {
 			case m.Type() == abi.Withdraw:
 				deserve := chain.Record{Status: status, To: m.To, Amount: m.Amount}
-				s := settlement{from: m.From, deserve: deserve, saved: b.Height}
+				s := settlement{from: m.From, asset: bank.assetOf(m.From), deserve: deserve, saved: b.Height}
 				if len(signed) > 0 {
 					s.expiry = signed[0].Expiry
 					s.quotes, s.tip, signed = signed[0].Move.(chain.Withdraw).Quotes, signed[0].Tip, signed[1:]
@@ -116,7 +132,7 @@ func (c *checker) audit() settlements {
 				}
 				all[o.Epoch] = append(all[o.Epoch], s)
 			case m.Type() == abi.Deposit && status == abi.Accepted:
-				owed += m.Amount
+				books.of[bank.assetOf(m.To)].owed += m.Amount
 			}
 		}
 		for _, sale := range o.Sales {
@@ -132,25 +148,23 @@ func (c *checker) audit() settlements {
 			if p.Epoch > confirmed {
 				c.report(PaidEarly, b.Height, "withdrawal %d of epoch %d was settled before that epoch was confirmed", p.Number, p.Epoch)
 			}
-			owed -= c.settle(all[p.Epoch], p, b.Height)
+			books.of[bank.assetOf(p.To)].owed -= c.settle(all[p.Epoch], p, b.Height)
 		}
-		owed -= c.clearDebts(all, b)
+		c.clearDebts(all, b)
+		for _, d := range o.Debts.Paid {
+			books.of[bank.assetOf(d.Payee)].owed -= d.Amount
+		}
 		for _, r := range o.Refunds {
 			// All the money there is fits in one balance, so Kestrel accepts every deposit.
 			c.report(WrongPayout, b.Height, "message %d of epoch %d, a deposit of %d that Kestrel accepted, was refunded", r.Message, r.Epoch, r.Amount)
 		}
 		for _, e := range b.Entries {
-			if pay, ok := e.Move.(chain.Pay); ok && pay.To == chain.Escrow {
-				gap += pay.Amount // A top-up is owed to nobody.
-			}
+			books.enter(e)
 		}
 		for _, won := range o.Confirmations() {
 			confirmed = won.Epoch
 		}
-		if o.Escrow-owed != gap {
-			gap = o.Escrow - owed
-			c.report(Conservation, b.Height, "the escrow holds %d, but Kestrel's users are owed %d", o.Escrow, owed)
-		}
+		c.checkBooks(books, b)
 	}
 	return all
 }

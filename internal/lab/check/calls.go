@@ -28,8 +28,13 @@ type callWatcher struct {
 	*checker
 	bank     *bank
 	live     *machine.Live
-	accounts chain.Account     // that the last Block message counted
-	holdings map[uint32]uint64 // what each application has taken, less what it has paid
+	accounts chain.Account      // that the last Block message counted
+	holdings map[holding]uint64 // what each application has taken, less what it has paid
+}
+
+type holding struct {
+	app   uint32
+	asset chain.AssetNumber
 }
 
 // hasCalls reports whether the books need the machine's word on some calls.
@@ -42,8 +47,8 @@ func (c *checker) watchCalls(ctx context.Context, epochs []*epoch) (calls []call
 	if !c.hasCalls() {
 		return nil, nil, nil
 	}
-	w := &callWatcher{checker: c, bank: c.newBank(nil), holdings: map[uint32]uint64{}}
-	state, _, err := machine.Genesis(c.Genesis.Guest, w.bank.founded)
+	w := &callWatcher{checker: c, bank: c.newBank(nil), holdings: map[holding]uint64{}}
+	state, _, err := machine.Genesis(c.Genesis.Guest, w.bank.founded, c.Genesis.AssetTable()...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -114,24 +119,27 @@ func (w *callWatcher) brokenPromise(m chain.Message, effect callEffect) string {
 	case effect.status != abi.Accepted && len(effect.moved) > 0:
 		return fmt.Sprintf("has status %d, and yet moved money", effect.status)
 	}
-	var taken, paid uint64
+	taken, paid := uint64(0), sums{}
 	for a, change := range effect.moved {
 		switch before := w.bank.balance(a); {
 		case a >= w.accounts:
 			return fmt.Sprintf("paid account %d, which is not opened", a)
 		case before+change > before:
-			paid = saturatingSum(paid, change)
+			paid[w.bank.assetOf(a)] = saturatingSum(paid[w.bank.assetOf(a)], change)
 		case a != m.To || -change > m.Amount:
 			return fmt.Sprintf("took %d from account %d, with a limit of %d on account %d", -change, a, m.Amount, m.To)
 		default:
 			taken = -change
 		}
 	}
-	held := w.holdings[m.App()] + taken
-	if paid > held {
-		return fmt.Sprintf("paid %d, when the application held %d", paid, held)
+	w.holdings[holding{m.App(), w.bank.assetOf(m.To)}] += taken
+	for asset, sum := range paid {
+		held := w.holdings[holding{m.App(), asset}]
+		if sum > held {
+			return fmt.Sprintf("paid %d of asset %d, when the application held %d", sum, asset, held)
+		}
+		w.holdings[holding{m.App(), asset}] = held - sum
 	}
-	w.holdings[m.App()] = held - paid
 	return ""
 }
 

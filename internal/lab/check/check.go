@@ -9,10 +9,11 @@
 //     outcome (model.go; game.go and spans.go for the graph and its timers;
 //     users.go and market.go for fees, admission and sales; tree.go,
 //     agreement.go and records.go for the rules of continuous settlement;
-//     amend.go for amendments; debts.go for debts; witnesses.go for the wait; kernel.go for applications; votes.go and
+//     amend.go for amendments; debts.go for debts; witnesses.go for the wait; kernel.go for applications;
+//     assets.go and purses.go for assets; votes.go and
 //     buckets.go for docs/votes.md, whose promises are in electors.go);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
-//     request that it settles (audit.go, sales.go, creditors.go). What a call to an application
+//     request that it settles (audit.go, sales.go, creditors.go, books.go). What a call to an application
 //     moved, it takes from the machine, and holds to the kernel's promises (calls.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);
 //   - the clients' submissions and reads must fit the blocks (clients.go,
@@ -58,6 +59,7 @@ type checker struct {
 	unjudged  int                 // likewise
 	findings
 
+	laterPurses  map[chain.Account]chain.AssetID // It is set once keys has been called.
 	withdrawers  func() map[chain.Key]bool
 	shortAnswers []opened // that were escrow_short, which can be judged only once the calls are known
 	unreadable   atomic.Pointer[error]
@@ -156,7 +158,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		paid = max(paid, finish, e.lastPage)
 		report.add(figures)
 	}
-	report.Amendments = len(c.terms) - 1
+	report.Amendments, report.AssetsPaid = len(c.terms)-1, settled.assetsPaid()
 	c.measureRequests(report, settled, traffic, played.firstDormant)
 	if epochs[len(epochs)-1].terms.Constants.CloseBlocks > 0 {
 		report.addUp()

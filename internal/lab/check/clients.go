@@ -78,7 +78,7 @@ func (c *checker) openOne(client *record.Client, s *record.Submission, fault cha
 		}
 		o.saw = append(o.saw, blocksSeen(entry)...)
 		w, ok := entry.Move.(chain.Withdraw)
-		o.timed, o.quoted, o.cost = ok && w.Amount > 0 && client.Name == record.Users, len(w.Quotes) > 0, c.mostCost(entry)
+		o.timed, o.quoted, o.cost = ok && chain.SumOf(w).Units > 0 && client.Name == record.Users, len(w.Quotes) > 0, c.mostCost(entry)
 	}
 	return o
 }

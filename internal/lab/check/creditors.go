@@ -27,8 +27,8 @@ func (c *checker) noteDebt(s *settlement, p chain.Payout) {
 	}
 }
 
-// clearDebts checks the debts that a block has paid or written off, and returns the sum of those that it has paid.
-func (c *checker) clearDebts(all settlements, b *chain.Block) (sum uint64) {
+// clearDebts checks the debts that a block has paid or written off.
+func (c *checker) clearDebts(all settlements, b *chain.Block) {
 	changes := &b.Outcome.Debts
 	for i, d := range slices.Concat(changes.Paid, changes.WrittenOff) {
 		if int(d.Number) >= len(all[d.Epoch]) || all[d.Epoch][d.Number].debt == nil || *all[d.Epoch][d.Number].debt != d {
@@ -40,14 +40,11 @@ func (c *checker) clearDebts(all settlements, b *chain.Block) (sum uint64) {
 			c.report(PaidTwice, b.Height, "the debt %+v was cleared in block %d already", d, s.cleared)
 			continue
 		}
-		if t := c.terms.of(b.Outcome.Epoch); paid {
-			sum += d.Amount
-		} else if !slices.Contains(t.WriteOff, c.keyOf(d.Payee)) || d.Epoch >= t.Since {
+		if t := c.terms.of(b.Outcome.Epoch); !paid && (!slices.Contains(t.WriteOff, c.keyOf(d.Payee)) || d.Epoch >= t.Since) {
 			c.report(WrongDebt, b.Height, "it writes off the debt %+v, which the terms in force do not name", d)
 		}
 		s.cleared, s.paid = b.Height, paid
 	}
-	return sum
 }
 
 // checkEscrowShort judges that refusal. A plain withdrawal gets it only behind a million debts.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -23,71 +24,109 @@ func (m *model) keepsDebts() bool {
 	return m.Rules >= fifthEdition || m.announced != nil && m.announced.Constants.Rules >= fifthEdition || len(m.debts) > 0
 }
 
-func (m *model) sumOfDebts() (sum uint64) {
-	for _, d := range m.debts {
+// debtsIn lists those of one asset, oldest first.
+func (m *model) debtsIn(asset chain.AssetNumber) []chain.Debt {
+	return slices.DeleteFunc(slices.Clone(m.debts), func(d chain.Debt) bool { return m.assetOf(d.Payee) != asset })
+}
+
+func (m *model) sumOfDebts(asset chain.AssetNumber) (sum uint64) {
+	for _, d := range m.debtsIn(asset) {
 		sum = saturatingSum(sum, d.Amount)
 	}
 	return sum
 }
 
-// owe turns what a page would have paid into debts.
-func (m *model) owe(payouts []chain.Payout, refunds []chain.Refund) {
+// payOrOwe pays what a page says, but turns it into debts in each asset that is short.
+func (m *model) payOrOwe(payouts []chain.Payout, refunds []chain.Refund, short map[chain.AssetNumber]bool) {
 	for _, p := range payouts {
-		if p.Status == abi.Accepted {
+		switch {
+		case p.Status != abi.Accepted:
+		case short[m.assetOf(p.To)]:
 			m.debts = append(m.debts, chain.Debt{Epoch: p.Epoch, Number: p.Number, Status: p.Status, Payee: p.Payee, Amount: p.Amount})
 			p.Status = statusOwed
+		default:
+			m.release(p.Payee, p.Amount)
 		}
 		m.outcome.Payouts = append(m.outcome.Payouts, p)
 	}
 	for _, r := range refunds {
-		m.debts = append(m.debts, chain.Debt{Epoch: r.Epoch, Number: r.Message, Status: r.Status, Payee: r.Payee, Amount: r.Amount})
+		if short[m.assetOf(r.Payee)] {
+			m.debts = append(m.debts, chain.Debt{Epoch: r.Epoch, Number: r.Message, Status: r.Status, Payee: r.Payee, Amount: r.Amount})
+			continue
+		}
+		m.release(r.Payee, r.Amount)
+		m.outcome.Refunds = append(m.outcome.Refunds, r)
 	}
 }
 
-// refusedInDebt is rule 3.
-func (m *model) refusedInDebt(move chain.Move) *breach {
+// release pays an account out of its asset's escrow.
+func (m *model) release(payee chain.Account, amount uint64) {
+	m.balances[payee] += amount
+	*m.escrowOf(m.assetOf(payee)) -= amount
+}
+
+// refusedInDebt is rule 3, for a move of one asset.
+func (m *model) refusedInDebt(move chain.Move, asset chain.AssetNumber) *breach {
 	_, deposits := move.(chain.Deposit)
 	w, withdraws := move.(chain.Withdraw)
-	if len(m.debts) > 0 && (deposits || len(w.Quotes) > 0) || withdraws && len(m.debts) >= mostDebts {
-		return broke(IllegalMove, "the ledger has %d debts", len(m.debts))
+	if (deposits || len(w.Quotes) > 0 || withdraws && len(m.debts) >= mostDebts) && len(m.debtsIn(asset)) > 0 {
+		return broke(IllegalMove, "the ledger has %d debts, some of them in its asset", len(m.debts))
 	}
 	return nil
 }
 
-// endDebts follows a block's entries. It writes debts off, or else pays them if the escrow covers all.
+// endDebts follows a block's entries. In each asset it writes debts off, or else pays them if the escrow covers all.
 func (m *model) endDebts() {
 	if len(m.debts) == 0 {
 		return
 	}
-	changes, t := &m.outcome.Debts, m.inForce()
+	changes, indebted := &m.outcome.Debts, map[chain.AssetNumber]bool{}
 	changes.Oldest = m.debts[0].Epoch
-	named := map[chain.Account]bool{}
+	for _, d := range m.debts {
+		indebted[m.assetOf(d.Payee)] = true
+	}
+	for _, asset := range slices.Sorted(maps.Keys(indebted)) {
+		if most := blockDebts / len(indebted); !m.writeOff(asset, most) {
+			m.payDebts(asset, most)
+		}
+	}
+	changes.Sum = m.sumOfDebts(0)
+}
+
+// writeOff reports whether it has dropped any.
+func (m *model) writeOff(asset chain.AssetNumber, most int) bool {
+	t, named, dropped := m.inForce(), map[chain.Account]bool{}, 0
 	for _, key := range t.WriteOff {
 		if account, opened := m.accounts[key]; opened {
 			named[account] = true
 		}
 	}
 	m.debts = slices.DeleteFunc(m.debts, func(d chain.Debt) bool {
-		drops := d.Status == abi.Accepted && named[d.Payee] && d.Epoch < t.Since && len(changes.WrittenOff) < blockDebts
+		drops := m.assetOf(d.Payee) == asset && d.Status == abi.Accepted && named[m.ownerOf(d.Payee)] && d.Epoch < t.Since && dropped < most
 		if drops {
-			changes.WrittenOff = append(changes.WrittenOff, d)
+			m.outcome.Debts.WrittenOff, dropped = append(m.outcome.Debts.WrittenOff, d), dropped+1
 		}
 		return drops
 	})
-	spare := m.outcome.Escrow - min(m.outcome.Escrow, m.depositedAfter(m.paid()))
-	if len(changes.WrittenOff) == 0 && m.sumOfDebts() <= spare {
-		count := min(len(m.debts), blockDebts)
-		for _, d := range m.debts[:count] {
-			m.payDebt(d)
-		}
-		m.debts = m.debts[count:]
+	return dropped > 0
+}
+
+func (m *model) payDebts(asset chain.AssetNumber, most int) {
+	if escrow := *m.escrowOf(asset); m.sumOfDebts(asset) > escrow-min(escrow, m.depositedAfter(m.paid(), asset)) {
+		return
 	}
-	changes.Sum = m.sumOfDebts()
+	m.debts = slices.DeleteFunc(m.debts, func(d chain.Debt) bool {
+		pays := m.assetOf(d.Payee) == asset && most > 0
+		if pays {
+			m.payDebt(d)
+			most--
+		}
+		return pays
+	})
 }
 
 func (m *model) payDebt(d chain.Debt) {
-	m.balances[d.Payee] += d.Amount
-	m.outcome.Escrow -= d.Amount
+	m.release(d.Payee, d.Amount)
 	if d.Status == abi.Accepted {
 		m.outcome.Debts.Paid = append(m.outcome.Debts.Paid, d)
 	} else {

@@ -43,7 +43,7 @@ func (w *voters) drawShortfall() []chain.Entry {
 	var entries []chain.Entry
 	for range w.random.IntN(5) {
 		sender := key(w.random.IntN(people))
-		lack := m.sumOfDebts() + m.depositedAfter(m.paid()) - m.outcome.Escrow
+		lack := m.sumOfDebts(0) + m.depositedAfter(m.paid(), 0) - m.outcome.Escrow
 		entries = append(entries, w.entry(sender, pick[chain.Move](w.twins,
 			w.drawWithdrawal(sender), w.drawWithdrawal(sender), w.drawWithdrawal(sender), chain.Deposit{To: sender, Amount: w.near(2)},
 			chain.Pay{To: chain.Escrow, Amount: pick(w.twins, 0, 0, 0, 1, w.near(lack))})))

@@ -61,7 +61,11 @@ func piecesOfImage(file string) (pieces []chain.Message) {
 func slotsOf(move chain.Move) uint64 {
 	switch move := move.(type) {
 	case chain.Call:
-		return 1 + uint64(len(piecesOf(move))) + min(move.Room.Cells, 1)
+		slots := 1 + uint64(len(piecesOf(move))) + min(move.Room.Cells, 1)
+		if move.Payee != (chain.Holder{}) {
+			slots++
+		}
+		return slots
 	case chain.Deploy:
 		return 1 + uint64(len(piecesOfImage(move.Image)))
 	}
@@ -97,15 +101,21 @@ func (m *model) purchaseOf(from chain.Account, move chain.Move) (p purchase, _ *
 		if p.cells > 0 {
 			p.messages = append(p.messages, basic(abi.Room, app, p.cells))
 		}
+		if payee, exists := m.accountOf(move.Payee); exists {
+			p.messages = append(p.messages, chain.Message{Kind: payeeMessage, Allowance: abi.BasicAllowance, To: payee})
+		} else if move.Payee != (chain.Holder{}) {
+			return p, broke(IllegalMove, "its payee has no account")
+		}
 		fuel := move.Allowance - uint32(before)*abi.BasicAllowance
-		own := chain.Message{Kind: abi.Call + 256*app, Allowance: fuel, From: from, To: from, Amount: move.Limit, Seed: move.Argument}
+		own := chain.Message{Kind: abi.Call + 256*app, Allowance: fuel, From: m.ownerOf(from), To: from, Amount: chain.SumOf(move).Units, Seed: move.Argument}
 		p.messages = append(append(p.messages, piecesOf(move)...), own)
 	}
 	return p, nil
 }
 
-// toKernel admits a deployment, a purchase of room or a call, with all of its messages or none.
-func (m *model) toKernel(e chain.Entry, from chain.Account) *breach {
+// toKernel admits a deployment, a purchase of room or a call, which may have opened its payee at a price.
+// It leaves it to its caller to take the messages back after a breach.
+func (m *model) toKernel(e chain.Entry, from chain.Account, opening uint64, newPurse bool) *breach {
 	if m.BlockFuel == 0 {
 		return broke(IllegalMove, "the guest is not the kernel")
 	}
@@ -137,9 +147,10 @@ func (m *model) toKernel(e chain.Entry, from chain.Account) *breach {
 		block := chain.Message{Kind: abi.Block, Allowance: abi.BasicAllowance, From: chain.Account(told), Amount: m.height, Seed: uint64(clock)}
 		p.messages = slices.Insert(p.messages, 0, block)
 	}
-	open, outcome, bucket := m.open, m.outcome, m.bucket
-	if b := m.admitAll(p.messages, from, m.MoveFee*p.units+price+e.Tip); b != nil {
-		m.open, m.outcome, m.bucket = open, outcome, bucket
+	if newPurse {
+		p.messages = slices.Insert(p.messages, 0, m.openingOf())
+	}
+	if b := m.admitAll(p.messages, from, m.MoveFee*p.units+price+opening+e.Tip); b != nil {
 		return b
 	}
 	m.told, m.clock, m.sold, m.callSteps = told, clock, m.sold+p.cells, m.callSteps+steps
@@ -152,7 +163,6 @@ func (m *model) toKernel(e chain.Entry, from chain.Account) *breach {
 	return nil
 }
 
-// admitAll leaves it to its caller to take the messages back after a breach.
 func (m *model) admitAll(messages []chain.Message, from chain.Account, fee uint64) *breach {
 	for _, message := range messages {
 		if b := m.roomFor(message); b != nil {

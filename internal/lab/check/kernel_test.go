@@ -80,7 +80,7 @@ func TestACallThatBreaksAPromiseOfTheKernelsIsFound(t *testing.T) {
 	must(t, err)
 	live, err := machine.NewLive(state, program, 20)
 	must(t, err)
-	w := &callWatcher{bank: &bank{founded: []uint64{100, 100, 100}}, live: live, accounts: 3, holdings: map[uint32]uint64{2: 1000}}
+	w := &callWatcher{bank: &bank{founded: []uint64{100, 100, 100}}, live: live, accounts: 3, holdings: map[holding]uint64{{app: 2}: 1000}}
 	call := chain.Message{Kind: abi.Call | 1<<abi.KindBits, Allowance: 1000, From: payer, To: payer, Amount: limit}
 	type moved = map[chain.Account]uint64
 	less := func(cents uint64) uint64 { return -cents }

@@ -38,7 +38,11 @@ func (m *model) noteSent(message chain.Message) {
 
 func (s *sentIn) by(a chain.Account) []chain.Message {
 	for _, message := range s.unsorted {
-		s.bySender[message.From] = append(s.bySender[message.From], message)
+		source := message.From
+		if message.App() > 0 {
+			source = message.To
+		}
+		s.bySender[source] = append(s.bySender[source], message)
 	}
 	s.unsorted = nil
 	return s.bySender[a]
@@ -58,7 +62,7 @@ func (m *model) sell(seller chain.Account, move chain.Withdraw, fee uint64) *bre
 	case len(m.outcome.Sales) == blockSales:
 		return broke(Overfull, "the block holds its %d sales", blockSales)
 	}
-	if b := m.send(abi.Withdraw, seller, move.To, move.Amount, 0); b != nil {
+	if b := m.send(abi.Withdraw, seller, move, 0); b != nil {
 		return b
 	}
 	q := move.Quotes[first]

@@ -23,7 +23,6 @@ type model struct {
 	judge           judgeFunc
 	program         trace.Program
 	honest          map[chain.Key]bool
-	supply          uint64 // all the money
 
 	// Of the block being replayed.
 	height, callSteps uint64
@@ -35,6 +34,7 @@ type model struct {
 	noticeAtStart     uint64
 	outcome           chain.Outcome
 
+	assetList
 	heap
 	voting
 	witnesses
@@ -53,10 +53,10 @@ type model struct {
 	headers  []chain.Hash // of the blocks so far, which the caller adds
 
 	open        inbox
-	withdrawers map[chain.Key]bool // who have had their free withdrawal of this period
-	period      uint64             // On an hourly chain it is the open epoch.
-	periodFrom  uint64             // the block at whose end it began
-	bucket      uint64             // of steps
+	withdrawers map[chain.Account]bool // who have had their free withdrawal of this period
+	period      uint64                 // On an hourly chain it is the open epoch.
+	periodFrom  uint64                 // the block at whose end it began
+	bucket      uint64                 // of steps
 
 	ticks, ticksAtClose uint64 // that have ended; that had by the last close
 	keptUntil           uint64 // No block records before so many ticks have ended.
@@ -109,9 +109,12 @@ type inbox struct {
 	tree          merkle.Frontier // of the chunks up to the last block
 	withdrawals   uint32
 	deposits      []chain.Refund // what each would be refunded, if its guest has a record for it
-	deposited     uint64         // their sum
+	deposited     sums
 	burden
 }
+
+// sums are by asset.
+type sums map[chain.AssetNumber]uint64
 
 // outbox is a closed epoch.
 type outbox struct {
@@ -123,7 +126,7 @@ type outbox struct {
 
 	withdrawals uint32
 	deposits    []chain.Refund
-	deposited   uint64
+	deposited   sums
 	end         chain.StateRoot // once confirmed
 	accounts    int             // how many there were then
 	paid        map[uint32]uint64
@@ -140,19 +143,18 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 		last: &claim{Claim: chain.Claim{End: g.Start}, confirmed: true}, byID: map[uint64]*game{}, terms: enactments{{Terms: g.Terms()}},
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
 		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[uint64]*sentIn{},
-		witnesses: witnesses{authority: g.Authority},
-		heap:      heap{numbers: map[chain.AppID]uint32{}},
-		open:      inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Key]bool{}, period: 1, bucket: g.Constants.CarrySteps,
+		witnesses: witnesses{authority: g.Authority}, assetList: newAssetList(g),
+		heap: heap{numbers: map[chain.AppID]uint32{}},
+		open: inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Account]bool{}, period: 1, bucket: g.Constants.CarrySteps,
 	}
-	for i, a := range g.Accounts {
-		m.accounts[a.Key] = chain.Account(i)
-		m.balances = append(m.balances, a.Ledger)
-		m.outcome.Escrow += a.Kestrel
-		m.supply += a.Ledger + a.Kestrel
+	for _, a := range g.Accounts {
+		m.addAccount(a.Key, a.Asset, a.Ledger)
+		*m.escrowOf(a.Asset) += a.Kestrel
+		m.assets[a.Asset].supply += a.Ledger + a.Kestrel
 	}
 	for _, s := range g.Seats {
 		m.seats[g.Accounts[s.Account].Key] = &seat{stake: s.Stake, playing: cmp.Or(s.Playing, g.Accounts[s.Account].Key)}
-		m.supply += s.Stake
+		m.assets[0].supply += s.Stake
 	}
 	return m
 }
@@ -176,7 +178,7 @@ func (m *model) beginBlock() {
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
 		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
 	}
-	m.gamesAtStart = slices.Clone(m.pending)
+	m.gamesAtStart, m.booksAtStart = slices.Clone(m.pending), m.allBooks()
 	m.countNotice()
 }
 
@@ -253,6 +255,7 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 		m.turnBuckets()
 		m.turnTerms()
 	}
+	m.endBooks()
 	m.outcome.Standing, m.outcome.Progress, m.outcome.Amended = m.standing(), m.progress(), m.amendments()
 	return m.outcome
 }
@@ -292,6 +295,10 @@ func (m *model) apply(e chain.Entry) *breach {
 		return m.amend(move)
 	case chain.Piece:
 		return m.piece(move)
+	case chain.ListAsset:
+		return m.listAsset(move)
+	case chain.SetIssuer:
+		return m.setIssuer(move)
 	}
 	return m.userMove(e)
 }
@@ -378,15 +385,18 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	case trace.SealWithPage(move.Number, move.Page, &move.Path) != out.end:
 		return broke(IllegalMove, "page %d is not in the confirmed state of epoch %d", move.Number, move.Epoch)
 	}
-	var sum uint64
-	owed, escrow := m.uncovered(move.Epoch), m.outcome.Escrow-m.depositedAfter(move.Epoch)
+	owed, escrow := m.uncovered(move.Epoch), m.outcome.Escrow-m.depositedAfter(move.Epoch, 0)
 	if out.uncovered[move.Number] > 0 && owed > escrow && !m.keepsDebts() {
 		return broke(Conservation, "page %d of epoch %d waits for an escrow of %d, which holds %d", move.Number, move.Epoch, owed, escrow)
 	}
 	var payouts []chain.Payout
 	var refunds []chain.Refund
 	if ofDeposits {
-		refunds, sum = refundsOn(move, out.deposits[first-firstDeposit:])
+		refunds = refundsOn(move, out.deposits[first-firstDeposit:])
+	}
+	due := sums{}
+	for _, r := range refunds {
+		due[m.assetOf(r.Payee)] += r.Amount
 	}
 	for i := range min(abi.PageRecords, out.withdrawals-min(out.withdrawals, uint32(first))) {
 		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: recordOf(move, i)}
@@ -396,30 +406,24 @@ func (m *model) payPage(move chain.PayPage) *breach {
 		case int(p.To) >= out.accounts:
 			p.Status = abi.Invalid
 		default:
-			sum = saturatingSum(sum, p.Amount)
+			due[m.assetOf(p.To)] = saturatingSum(due[m.assetOf(p.To)], p.Amount)
 		}
 		payouts = append(payouts, p)
 	}
-	if sum > escrow && !m.keepsDebts() {
-		out.uncovered[move.Number] = sum
+	if due[0] > escrow && !m.keepsDebts() {
+		out.uncovered[move.Number] = due[0]
 		return nil
 	}
 	delete(out.uncovered, move.Number)
 	out.paid[move.Number] = m.height
-	if sum > escrow || !ofDeposits && saturatingSum(sum, m.sumOfDebts()) > escrow {
-		m.owe(payouts, refunds)
-		return nil
-	}
-	for _, p := range payouts {
-		if p.Status == abi.Accepted {
-			m.balances[p.Payee] += p.Amount
+	short := map[chain.AssetNumber]bool{}
+	for asset, sum := range due {
+		if !ofDeposits {
+			sum = saturatingSum(sum, m.sumOfDebts(asset))
 		}
+		short[asset] = sum > *m.escrowOf(asset)-m.depositedAfter(move.Epoch, asset)
 	}
-	for _, r := range refunds {
-		m.balances[r.Payee] += r.Amount
-	}
-	m.outcome.Refunds = append(m.outcome.Refunds, refunds...)
-	m.outcome.Escrow, m.outcome.Payouts = m.outcome.Escrow-sum, append(m.outcome.Payouts, payouts...)
+	m.payOrOwe(payouts, refunds, short)
 	return nil
 }
 
@@ -427,21 +431,21 @@ func (m *model) payPage(move chain.PayPage) *breach {
 const firstDeposit = 1 << 21
 
 // refundsOn takes the deposits from a page's first on, and returns those on the page that are not accepted.
-func refundsOn(move chain.PayPage, deposits []chain.Refund) (refunds []chain.Refund, sum uint64) {
+func refundsOn(move chain.PayPage, deposits []chain.Refund) (refunds []chain.Refund) {
 	for i := range min(abi.PageRecords, len(deposits)) {
 		r := deposits[i]
 		r.Status = recordOf(move, uint32(i)).Status
 		if r.Status != abi.Accepted {
-			refunds, sum = append(refunds, r), sum+r.Amount
+			refunds = append(refunds, r)
 		}
 	}
-	return refunds, sum
+	return refunds
 }
 
 // depositedAfter sums up the later epochs' deposits that have records. No page of this epoch may be paid out of those.
-func (m *model) depositedAfter(epoch uint64) (sum uint64) {
+func (m *model) depositedAfter(epoch uint64, asset chain.AssetNumber) (sum uint64) {
 	for _, later := range m.outboxes[epoch:] {
-		sum += later.deposited
+		sum += later.deposited[asset]
 	}
-	return sum + m.open.deposited
+	return sum + m.open.deposited[asset]
 }

@@ -146,7 +146,7 @@ func (m *model) mostUnrecorded() uint64 {
 
 func (m *model) escrowIsShort() bool {
 	oldest := m.paid() + 1
-	return !m.keepsDebts() && oldest <= m.confirmed && m.uncovered(oldest) > m.outcome.Escrow-m.depositedAfter(oldest)
+	return !m.keepsDebts() && oldest <= m.confirmed && m.uncovered(oldest) > m.outcome.Escrow-m.depositedAfter(oldest, 0)
 }
 
 // uncovered sums up the pages of a confirmed epoch that wait for the escrow.

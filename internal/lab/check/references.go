@@ -57,7 +57,13 @@ func useAt(uses []paidBy, height uint64) (use paidBy, ok bool) {
 
 // asksTheSame compares two users' moves without their prices. It does not use the ledger's digest of that.
 func asksTheSame(a, b chain.Move) bool {
+	if chain.SumOf(a) != chain.SumOf(b) {
+		return false
+	}
 	switch a := a.(type) {
+	case chain.Mint:
+		b, ok := b.(chain.Mint)
+		return ok && a.To == b.To && a.Tag == b.Tag
 	case chain.Pay:
 		b, ok := b.(chain.Pay)
 		return ok && a.To == b.To && a.Amount == b.Amount && a.Tag == b.Tag

@@ -126,7 +126,7 @@ func (c *checker) sendersOf(poor []opened) spenders {
 		senders[s.sender] = &spending{moves: map[chain.MoveID]uint64{}}
 	}
 	for _, a := range c.Genesis.Accounts {
-		if from := senders[a.Key]; from != nil {
+		if from := senders[a.Key]; from != nil && a.Asset == 0 {
 			from.funds = a.Ledger
 		}
 	}

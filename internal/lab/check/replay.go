@@ -99,7 +99,7 @@ func (c *checker) checkPlayers(b *chain.Block, m *model, seated map[chain.Key]ui
 func (c *checker) checkBalances(m *model, reads []record.Read) {
 	for _, r := range reads {
 		var want uint64
-		if account, ok := m.accounts[r.Account.Key]; ok {
+		if account, ok := m.accountOf(chain.Holder{Key: r.Account.Key, Asset: r.Account.Asset}); ok {
 			want = m.balances[account]
 		}
 		if r.Account.Balance != want {
@@ -137,6 +137,7 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(WrongOutcome, "the oldest debt's epoch", got.Debts.Oldest, want.Debts.Oldest)
 	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
 	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)
+	compareLists(c, height, "line of the books", got.Books, want.Books)
 	compareLists(c, height, "conclusion", got.Conclusions, want.Conclusions)
 	compareLists(c, height, "message", got.Messages, want.Messages)
 	compareLists(c, height, "charge", got.Charges, want.Charges)

@@ -36,6 +36,8 @@ type Report struct {
 	Blocks  uint64         `json:"blocks"`
 	// Amendments counts those that took effect.
 	Amendments int `json:"amendments"`
+	// AssetsPaid counts those in which some withdrawal was paid, with dollars.
+	AssetsPaid int `json:"assets_paid"`
 	// WatcherReads counts the times that a watcher's verdict and balances were checked.
 	WatcherReads int `json:"watcher_reads"`
 	// Served is the last block that each replica was seen to serve, and so

@@ -38,9 +38,11 @@ func (c *checker) sell(withdrawals []settlement, sale chain.Sale, height uint64)
 func (c *checker) openingsIn(b *chain.Block, accounts *int) (prices []uint64) {
 	for _, e := range b.Entries {
 		var price uint64
-		if to, _ := chain.Money(e.Move); to != (chain.Key{}) && to == c.keyOf(chain.Account(*accounts)) {
-			*accounts++
-			price = (&model{Constants: c.terms.of(b.Outcome.Epoch).Constants}).priceOfAccount(uint64(*accounts))
+		for _, h := range neededBy(e.Move) {
+			if next := chain.Account(*accounts); h.Key == c.keyOf(next) && h.Asset == c.laterPurses[next] {
+				*accounts++
+				price += (&model{Constants: c.terms.of(b.Outcome.Epoch).Constants}).priceOfAccount(uint64(*accounts))
+			}
 		}
 		if e.Move.Kind() == chain.KindWithdraw {
 			prices = append(prices, price)
@@ -72,23 +74,39 @@ func (c *checker) checkPayee(s *settlement, p chain.Payout, height uint64) {
 	}
 }
 
-// listKeys gives the key of each account, by its index. The first move to name a recipient has opened it.
-func (c *checker) listKeys() []chain.Key {
-	var keys []chain.Key
-	opened := map[chain.Key]bool{}
+// neededBy lists the accounts that must be open once a move is applied, in the order in which it would open them.
+func neededBy(move chain.Move) []chain.Holder {
+	switch to := chain.Recipient(move); {
+	case to.Key == chain.Key{} || to.Key == chain.Escrow:
+		return nil
+	case to.Asset.IsZero():
+		return []chain.Holder{to}
+	default:
+		return []chain.Holder{{Key: to.Key}, to}
+	}
+}
+
+// listKeys gives the key of each account, by its index, and sets laterPurses. The first move to need an account has opened it.
+func (c *checker) listKeys() (keys []chain.Key) {
+	ids, opened := []chain.AssetID{{}}, make(map[chain.Holder]bool, len(c.Genesis.Accounts))
+	for _, l := range c.Genesis.Assets {
+		ids = append(ids, idOf(l))
+	}
+	for _, a := range c.Genesis.Accounts {
+		keys, opened[chain.Holder{Key: a.Key, Asset: ids[a.Asset]}] = append(keys, a.Key), true
+	}
+	c.laterPurses = map[chain.Account]chain.AssetID{}
 	for b := range c.wholeBlocks() {
 		for _, e := range b.Entries {
-			if to, _ := chain.Money(e.Move); to != (chain.Key{}) && to != chain.Escrow && !opened[to] {
-				opened[to], keys = true, append(keys, to)
+			for _, h := range neededBy(e.Move) {
+				if !opened[h] {
+					c.laterPurses[chain.Account(len(keys))] = h.Asset
+					keys, opened[h] = append(keys, h.Key), true
+				}
 			}
 		}
 	}
-	all := make([]chain.Key, len(c.Genesis.Accounts))
-	for i, a := range c.Genesis.Accounts {
-		all[i] = a.Key
-		delete(opened, a.Key)
-	}
-	return append(all, slices.DeleteFunc(keys, func(k chain.Key) bool { return !opened[k] })...)
+	return keys
 }
 
 func (c *checker) keyOf(a chain.Account) chain.Key {

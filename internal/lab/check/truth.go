@@ -25,7 +25,7 @@ type truth struct {
 // It checks the balances too, unless watchCalls does.
 func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error) {
 	bank := c.newBank(nil)
-	state, program, err := machine.Genesis(c.Genesis.Guest, bank.founded)
+	state, program, err := machine.Genesis(c.Genesis.Guest, bank.founded, c.Genesis.AssetTable()...)
 	if err != nil {
 		return nil, err
 	}

@@ -153,7 +153,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		}
 	}
 	for key, index := range m.accounts {
-		if m.withdrawers[key] {
+		if m.withdrawers[m.accounts[key]] {
 			w.lastFree[key] = m.period
 		} else if int(index) >= known {
 			w.lastFree[key] = m.period - 1
@@ -239,7 +239,7 @@ func (w *twins) compareMoney() {
 		w.t.Fatalf("after block %d the ledger has %d accounts and the seats %+v", m.height, w.ledger.Accounts(), w.ledger.Seats())
 	}
 	for key, index := range m.accounts {
-		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.withdrawers[key], LastFree: w.lastFree[key]}
+		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.withdrawers[index], LastFree: w.lastFree[key]}
 		if got, ok := w.ledger.Account(key); !ok || got != want {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}

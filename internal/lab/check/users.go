@@ -14,27 +14,46 @@ func (m *model) userMove(e chain.Entry) (b *breach) {
 	switch {
 	case !ok:
 		return broke(IllegalMove, "its sender has no account")
-	case e.Tip > m.supply: // and a sum of fees might wrap
+	case e.Tip > m.assets[0].supply: // and a sum of fees might wrap
 		return broke(IllegalMove, "its tip of %d is more than all the money there is", e.Tip)
 	}
-	if b := m.refusedInDebt(e.Move); b != nil {
-		return b
-	}
-	price, opened, b := m.openFor(e.Move)
+	source, b := m.sourceOf(e)
 	if b != nil {
 		return b
 	}
+	if b := m.refusedInDebt(e.Move, m.assetOf(source)); b != nil {
+		return b
+	}
+	recipient, accounts := chain.Recipient(e.Move), len(m.balances)
+	open, outcome, bucket := m.open, m.outcome, m.bucket
 	defer func() {
-		if opened && b != nil {
-			m.closeFor(e.Move)
+		if b != nil {
+			m.open, m.outcome, m.bucket = open, outcome, bucket
+			m.dropAccounts(recipient.Key, accounts)
 		}
 	}()
+	price, b := m.openFor(e.Move)
+	opened := len(m.balances) > accounts
+	newPurse := opened && !recipient.Asset.IsZero()
+	if b == nil && newPurse && e.Move.Kind() != chain.KindCall {
+		b = m.announcePurse(e.Move, source)
+	}
+	if b != nil {
+		return b
+	}
 	defer func(inForce uint64) { m.MoveFee = inForce }(m.MoveFee)
 	m.MoveFee = m.terms.feeOf(m.open.epoch, func(t *terms) bool { return e.Expiry <= t.enactedAt+m.MoveLifetime })
 	fee := m.MoveFee + e.Tip + price
 	switch move := e.Move.(type) {
 	case chain.Pay:
+		if source != from {
+			return m.payAsset(source, move, fee)
+		}
 		return m.pay(from, move, fee)
+	case chain.Mint:
+		return m.mint(e.Sender, move, fee)
+	case chain.Burn:
+		return m.burn(e.Sender, source, move.Sum.Units, fee)
 	case chain.Stake:
 		return m.stake(e.Sender, move.Amount, fee)
 	case chain.Unstake:
@@ -42,24 +61,34 @@ func (m *model) userMove(e chain.Entry) (b *breach) {
 	case chain.Rekey:
 		return m.rekey(e.Sender, move.Key, e.Tip)
 	case chain.Deposit:
-		return m.send(abi.Deposit, from, move.To, move.Amount, fee)
+		return m.send(abi.Deposit, source, move, fee)
 	case chain.Transfer:
-		return m.send(abi.Transfer, from, move.To, move.Amount, fee)
+		return m.send(abi.Transfer, source, move, fee)
 	case chain.Withdraw:
-		return m.withdraw(e.Sender, move, fee, e.Tip == 0 && !opened)
+		return m.withdraw(source, move, fee, e.Tip == 0 && !opened)
 	case chain.Call:
 		if m.BlockFuel > 0 || !move.App.IsZero() {
-			return m.toKernel(e, from)
+			return m.toKernel(e, source, price, newPurse)
 		}
 		return m.call(from, move, e.Tip)
 	case chain.Deploy, chain.BuyRoom:
-		return m.toKernel(e, from)
+		return m.toKernel(e, source, 0, false)
 	}
 	return broke(IllegalMove, "the checker does not know its kind")
 }
 
-// charge takes a fee and an amount from a ledger balance, or else nothing.
+// charge takes a fee and an amount from a ledger balance, or else nothing. The fee of a purse comes from its owner's dollars.
 func (m *model) charge(from chain.Account, fee, amount uint64) *breach {
+	if owner := m.ownerOf(from); owner != from {
+		if m.balances[from] < amount {
+			return broke(IllegalMove, "a purse's ledger balance of %d does not cover %d", m.balances[from], amount)
+		}
+		b := m.charge(owner, fee, 0)
+		if b == nil {
+			m.balances[from] -= amount
+		}
+		return b
+	}
 	if balance := m.balances[from]; balance < fee || balance-fee < amount {
 		return broke(IllegalMove, "a ledger balance of %d does not cover %d and a fee of %d", balance, amount, fee)
 	}
@@ -207,8 +236,9 @@ func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
 }
 
 // send admits a deposit, a transfer or a withdrawal.
-func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amount, fee uint64) *breach {
-	to, ok := m.accounts[recipient]
+func (m *model) send(kind uint32, from chain.Account, move chain.Move, fee uint64) *breach {
+	to, ok := m.accountOf(chain.Recipient(move))
+	amount := chain.SumOf(move).Units
 	switch {
 	case amount == 0:
 		return noAmount
@@ -227,23 +257,26 @@ func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amoun
 	b := m.admit(message, fee, escrowed)
 	if b == nil && refundable {
 		m.open.deposits = append(m.open.deposits, chain.Refund{Epoch: m.open.epoch, Message: uint32(len(m.open.chunks) - 1), Payee: from, Amount: amount})
-		m.open.deposited += amount
+		if m.open.deposited == nil {
+			m.open.deposited = sums{}
+		}
+		m.open.deposited[m.assetOf(from)] += amount
 	}
 	return b
 }
 
 func (m *model) refunds() bool { return m.program.Contract >= abi.RefundContract }
 
-// withdraw charges nothing for a sender's first withdrawal of the period that has no tip and no quote, and opens no account.
-func (m *model) withdraw(sender chain.Key, move chain.Withdraw, fee uint64, plain bool) *breach {
+// withdraw charges nothing for an account's first withdrawal of the period that has no tip and no quote, and opens no account.
+func (m *model) withdraw(sender chain.Account, move chain.Withdraw, fee uint64, plain bool) *breach {
 	if len(move.Quotes) > 0 {
-		return m.sell(m.accounts[sender], move, fee)
+		return m.sell(sender, move, fee)
 	}
 	free := plain && !m.withdrawers[sender]
 	if free {
 		fee = 0
 	}
-	if b := m.send(abi.Withdraw, m.accounts[sender], move.To, move.Amount, fee); b != nil {
+	if b := m.send(abi.Withdraw, sender, move, fee); b != nil {
 		return b
 	}
 	if free {
@@ -302,7 +335,7 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 		return b
 	}
 	m.noteSent(message)
-	m.outcome.Escrow += escrowed
+	*m.escrowOf(m.assetOf(message.From)) += escrowed
 	m.append(message)
 	return nil
 }

@@ -23,6 +23,7 @@ const (
 	WrongCall      Rule = "wrong_call"      // a call to an application did what the kernel promises that none can
 	WrongOutcome   Rule = "wrong_outcome"   // a block's entries do not lead to its outcome
 	Conservation   Rule = "conservation"    // money appeared or vanished
+	WrongSupply    Rule = "wrong_supply"    // an asset was minted or burnt with no right, or its supply is not what those leave
 	WrongAgreement Rule = "wrong_agreement" // an epoch was confirmed early without every awake seat's signature
 	WrongRoll      Rule = "wrong_roll"      // a roll is malformed, or lists an honest seat that was connected
 
@@ -56,7 +57,7 @@ const (
 // promise is the number, in the README's list, of the promise that r serves.
 func (r Rule) promise() int {
 	switch r {
-	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, WrongDebt, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongAgreement, WrongRoll,
+	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, WrongDebt, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongSupply, WrongAgreement, WrongRoll,
 		WrongTally, WrongSettlement, Outvoted:
 		return 1
 	case Deadline, SlowMove, SlowSettlement, SecondWindow, NoTicks, WrongRefusal:

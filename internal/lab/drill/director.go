@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -30,6 +31,7 @@ type director struct {
 	recoveries *recoveries
 	roller     *roller
 
+	listed  atomic.Int64 // the listings that have ended
 	amended chain.Amended
 	fired   map[cue]bool
 	sales   sales

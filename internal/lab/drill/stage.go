@@ -105,7 +105,8 @@ func (s *stage) found(guest []byte) (err error) {
 	users = append(users, s.fundRobbery()...)
 	s.genesis, err = setup.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority, Trial: true, Stake: s.AtHighestBond().Bond,
-		Users: users, Validators: slices.Compact(keysOf(s.keys)), Owners: s.honestOwners(), Providers: providers, Others: s.AttackPlan().Accounts(s.AtHighestBond()),
+		Users: users, Validators: slices.Compact(keysOf(s.keys)), Owners: s.honestOwners(), Assets: s.LoadPlan().Listings(), Purses: s.LoadPlan().Purses(users),
+		Providers: providers, Others: s.AttackPlan().Accounts(s.AtHighestBond()),
 	}.Genesis()
 	if err != nil {
 		return err

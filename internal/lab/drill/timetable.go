@@ -36,6 +36,9 @@ func (d *director) timetable() (all []appointment) {
 	for i, a := range d.Amends {
 		all = append(all, appointment{a.At, func() { d.busy.Go(func() { d.fail(d.amend(i)) }) }})
 	}
+	for i, l := range d.Listings {
+		all = append(all, appointment{l.At, func() { d.startListing(i) }})
+	}
 	for i, r := range d.Rolls {
 		all = append(all, appointment{r.At, func() { d.roller.start(i%2 == 1) }})
 	}

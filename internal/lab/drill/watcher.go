@@ -84,6 +84,6 @@ func (r *runner) readWatcher(watcher *client.Watcher, m savedMessage) (record.Re
 	}
 	return record.Read{Replica: watcher.Addr(), Began: began, Ended: ended, Height: balance.Unconfirmed.Height, Watched: &record.Watched{
 		Epoch: m.epoch, Number: m.number, Accepted: verdict.Accepted, Rejection: verdict.Rejection, Alarm: status.Alarm,
-		Account: m.from, Balance: balance.Unconfirmed.Balance, ConfirmedEpoch: balance.Epoch, ConfirmedBalance: balance.Balance,
+		Account: m.from, Balance: balance.Unconfirmed.Held(), ConfirmedEpoch: balance.Epoch, ConfirmedBalance: balance.Held(),
 	}}, nil
 }

@@ -52,8 +52,9 @@ func (m Mix) draw(random *rand.Rand) role {
 // It keeps no balances. The genesis gives the busiest users the most, so only a few of the poorest ever overdraw.
 type mixer struct {
 	*author
-	draws *rand.Rand // apart from the script's, which is the same with the mix or without
-	hot   *rand.Zipf
+	draws  *rand.Rand // apart from the script's, which is the same with the mix or without
+	assets []mixedAsset
+	shares zipf
 
 	phase   int           // counting from 1
 	left    int           // moves of that phase
@@ -64,7 +65,7 @@ type mixer struct {
 
 func newMixer(a *author) *mixer {
 	m := &mixer{author: a, draws: rand.New(rand.NewPCG(a.Seed, 11+uint64(a.Part)))}
-	m.hot = rand.NewZipf(m.draws, mixSkew, 1, uint64(a.users()-1))
+	m.assets, m.shares = a.mixedAssets(m.draws), a.assetShares()
 	m.take()
 	return m
 }
@@ -86,23 +87,31 @@ func (m *mixer) take() *request {
 	return taken
 }
 
-func (m *mixer) hotUser() int { return m.user(int(m.hot.Uint64())) }
-
-func (m *mixer) amount(mean float64) uint64 { return 1 + uint64(m.draws.ExpFloat64()*mean) }
-
 func (m *mixer) drawMove() *request {
-	from := m.user(m.draws.IntN(m.users()))
-	if m.draws.IntN(2) == 0 {
-		from = m.hotUser()
+	if phase := m.Phases[m.phase-1]; m.draws.Float64() < phase.RunShare {
+		return m.drawRun(m.assets[phase.RunOn])
 	}
-	r, self := m.newRequest(m.mixed().draw(m.draws), from), m.accounts[from].Key
+	asset := m.assets[m.shares.rank(m.draws)]
+	rank := m.draws.IntN(asset.holders)
+	if m.draws.IntN(2) == 0 {
+		rank = int(asset.hot.Uint64())
+	}
+	r := m.newRequest(m.mixed().draw(m.draws), m.user(rank))
+	self := m.accounts[r.from].Key
+	of := func(move chain.Move, mean float64) chain.Move {
+		return chain.WithSum(move, chain.Sum{Asset: asset.id, Units: 1 + uint64(m.draws.ExpFloat64()*mean)})
+	}
 	switch r.role {
 	case transfer:
-		r.move = chain.Transfer{To: m.accounts[m.hotUser()].Key, Amount: m.amount(mixAmount)}
+		move := chain.Transfer{To: m.accounts[m.user(int(asset.hot.Uint64()))].Key}
+		if !asset.id.IsZero() && rank < openers && m.draws.IntN(openingOneIn) == 0 {
+			move = chain.Transfer{To: m.accounts[m.draws.IntN(m.Accounts)].Key, MaxAccountFee: 100 * m.limits.AccountFee}
+		}
+		r.move = of(move, mixAmount)
 	case withdrawal:
-		r.move = chain.Withdraw{To: self, Amount: m.amount(mixAmount)}
+		r.move = of(chain.Withdraw{To: self}, mixAmount)
 	case deposit:
-		r.move = chain.Deposit{To: self, Amount: m.amount(mixDeposit)}
+		r.move = of(chain.Deposit{To: self}, mixDeposit)
 	default:
 		move := chain.Call{Allowance: cmp.Or(m.CallFuel, mixCallFuel), Argument: m.draws.Uint64N(1000)}
 		if !m.limits.Kernel() {

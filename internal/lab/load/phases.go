@@ -16,6 +16,9 @@ type Phase struct {
 	StepsPerS float64        `toml:"steps_per_s"` // that calls execute
 	CallsPerS float64        `toml:"calls_per_s"` // more calls, each with the plan's CallFuel
 	MovesPerS float64        `toml:"moves_per_s"` // more moves, of the plan's Mix
+	// RunShare of those are a run on the asset with the number RunOn.
+	RunShare float64 `toml:"run_share"`
+	RunOn    int     `toml:"run_on"`
 }
 
 func (p Phase) count(perS float64) int {

@@ -47,6 +47,7 @@ type Config struct {
 	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
 	Phases      []Phase `toml:"phase" kong:"-"`
 	Mix         Mix     `toml:"mix" embed:"" prefix:"mix-"`
+	Assets      int     `toml:"assets" kong:"-"` // in which the mix moves money, with dollars
 	Zipf        float64 `toml:"zipf" placeholder:"SKEW" help:"The skew over accounts; 0 is uniform."`
 	EachOnce    bool    `toml:"each_once" help:"No user makes a second valid withdrawal until all have made one. The skew then picks only the invalid ones' senders."`
 	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical, extreme or random."`
@@ -156,6 +157,7 @@ func (p Plan) Validate() error {
 		{"load.own_share", p.OwnShare, 0, 1},
 		{"load.gateways", float64(p.Gateways), 0, maxGateways},
 		{"load.mix", min(p.Mix.Transfers, p.Mix.Withdrawals, p.Mix.Deposits, p.Mix.Calls), 0, 1e6},
+		{"load.assets", float64(p.Assets), 0, abi.MaxAssets},
 		{"load.zipf", p.Zipf, 0, 100},
 		{"load.burst_share", p.BurstShare, 0, 1},
 		{"load.burst_s", p.BurstS, 0, 1e6},
@@ -181,7 +183,8 @@ func (p Plan) Validate() error {
 		}
 	}
 	for _, phase := range p.Phases {
-		limits = append(limits, limit{"load.phase", float64(phase.calls()), 0, maxPhase}, limit{"load.phase", phase.MovesPerS, 0, 1e6})
+		limits = append(limits, limit{"load.phase", float64(phase.calls()), 0, maxPhase}, limit{"load.phase", phase.MovesPerS, 0, 1e6},
+			limit{"load.phase", phase.RunShare, 0, 1}, limit{"load.phase", float64(phase.RunOn), 0, float64(max(p.Assets-1, 0))})
 	}
 	for _, n := range p.SmallCalls {
 		limits = append(limits, limit{"load.small_calls", float64(n), 0, chain.MaxEpochMessages})
@@ -195,6 +198,8 @@ func (p Plan) Validate() error {
 	switch {
 	case p.Overdraft+p.Replay+p.BadSignature > 1+1e-9:
 		return &setting.Error{Key: "load.overdraft", Problem: "with replay and bad_signature comes to more than 1"}
+	case p.Assets > 1 && 2*p.Accounts+leastHolders*p.Assets > abi.MaxAccounts-1<<14:
+		return &setting.Error{Key: "load.assets", Problem: "needs a purse for each user, and so many accounts do not fit"}
 	case p.AfterS > 0 && p.PerS == 0:
 		return &setting.Error{Key: "load.after_s", Problem: "needs per_s"}
 	case p.BurstShare > 0 && p.PerS > 0:

@@ -74,7 +74,7 @@ func (r *reader) askOld(ctx context.Context, c *client.Client, s subject) (recor
 // subject is a withdrawal to ask about, and its recipient.
 type subject struct {
 	id chain.MoveID
-	to chain.Key
+	to chain.Holder
 }
 
 // follow picks a withdrawal that the block saved or settled.
@@ -87,7 +87,7 @@ func (r *reader) follow(b *chain.Block, id chain.ID) {
 		}
 		r.remember(e.ID(id))
 		if opensPage := number%abi.PageRecords == 0; opensPage || number == b.Outcome.FirstWithdrawal {
-			s := subject{e.ID(id), w.To}
+			s := subject{e.ID(id), chain.Recipient(w)}
 			r.latest.Store(&s)
 			if opensPage {
 				r.firsts[page{b.Outcome.Epoch, number / abi.PageRecords}] = s
@@ -138,11 +138,11 @@ func askHead(ctx context.Context, c *client.Client, _ subject) (record.Read, err
 }
 
 func askAccount(ctx context.Context, c *client.Client, s subject) (record.Read, error) {
-	answer, err := c.Account(ctx, s.to)
+	answer, err := c.Purse(ctx, s.to.Key, s.to.Asset)
 	if err != nil {
 		return record.Read{}, err
 	}
-	return record.Read{Height: answer.Height, Account: &record.Account{Key: s.to, Balance: answer.Account.GetBalance()}}, nil
+	return record.Read{Height: answer.Height, Account: &record.Account{Key: s.to.Key, Asset: s.to.Asset, Balance: answer.Account.Value().Units}}, nil
 }
 
 func askWithdrawal(ctx context.Context, c *client.Client, s subject) (record.Read, error) {
@@ -159,7 +159,7 @@ func askWithdrawal(ctx context.Context, c *client.Client, s subject) (record.Rea
 		_ = said.Sale.Buyer.UnmarshalText([]byte(sale.Buyer)) // if it is no address, the checker finds the wrong buyer
 	}
 	if owed := w.GetOwed(); owed != nil {
-		said.Owed.Amount = owed.Amount
+		said.Owed.Amount = owed.Value().Units
 		_ = said.Owed.Payee.UnmarshalText([]byte(owed.To)) // likewise
 	}
 	return record.Read{Height: answer.Height, Withdrawal: said}, nil

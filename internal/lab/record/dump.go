@@ -54,7 +54,7 @@ func describeBlock(b *chain.Block, id chain.ID) object {
 		"header": b.Header, "hash": b.Hash(), "entries": describeEntries(b.Entries, id),
 		"tick": b.Tick, "epoch": o.Epoch, "payouts": payouts, "refunds": o.Refunds, "confirmed": o.Confirmed, "closed": o.Closed,
 		"bisections": bisections,
-		"escrow":     o.Escrow, "fees": o.Fees, "burnt": o.Burnt,
+		"escrow":     o.Escrow, "fees": o.Fees, "burnt": o.Burnt, "books": o.Books,
 	}
 }
 
@@ -76,6 +76,9 @@ func describeEntries(entries []chain.Entry, id chain.ID) []object {
 		d := object{"id": e.ID(id), "sender": e.Sender, "expiry": e.Expiry, "kind": e.Move.Kind().String()}
 		if x := chain.ExtrasOf(e.Move); x != (chain.Extras{}) {
 			d["tag"], d["max_account_fee"], d["data"] = x.Tag, x.MaxAccountFee, []byte(x.Data)
+		}
+		if sum := chain.SumOf(e.Move); chain.NeedsAssets(e.Move) {
+			d["asset"], d["units"], d["recipient"] = sum.Asset, sum.Units, chain.Recipient(e.Move)
 		}
 		switch m := e.Move.(type) {
 		case chain.Pay:

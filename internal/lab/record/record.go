@@ -108,8 +108,9 @@ type Watched struct {
 
 // Account is what a replica said of an account.
 type Account struct {
-	Key     chain.Key `json:"key"`
-	Balance uint64    `json:"balance"` // on the ledger
+	Key     chain.Key     `json:"key"`
+	Asset   chain.AssetID `json:"asset,omitzero"`
+	Balance uint64        `json:"balance"` // on the ledger
 }
 
 // Withdrawal is what a replica said of a withdrawal.

@@ -50,6 +50,11 @@ type Roll struct {
 	At chain.Duration `toml:"at_s"`
 }
 
+// Listing is one [[listing]] table. The council lists an asset, which is then minted, bridged both ways, stopped and burnt.
+type Listing struct {
+	At chain.Duration `toml:"at_s"`
+}
+
 // settleAmends works out what each amendment announces. Files are looked for from dir.
 func (s *Scenario) settleAmends(d *document, dir string) error {
 	old, defended := s.Chain, false

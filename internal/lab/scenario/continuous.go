@@ -31,7 +31,7 @@ var (
 		"epochs", "trace_steps", "load.withdrawals", "load.small_calls", "load.per_s", "load.burst_share", "load.burst_s", "load.background",
 		"attack.epoch", "censor.epoch", "fault.epoch", "flood.epoch",
 	}
-	continuousKeys = []string{"chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s", "expect.wait"}
+	continuousKeys = []string{"chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s", "expect.wait", "load.assets", "listing"}
 )
 
 // checkPreset refuses what the scenario's kind of chain cannot play.

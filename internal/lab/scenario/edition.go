@@ -34,7 +34,7 @@ func chainsFor(d *document, guest Guest) []chainKind {
 	editions := slices.Compact([]uint64{chain.DefaultRules, chain.ProgressRules})
 	table, _ := d.root["chain"].(map[string]any)
 	later := amendsToKernel(d)
-	needsKernel := !later && (len(guest.Apps) > 0 || d.has("load.apps") || d.has("chain.block_fuel"))
+	needsKernel := !later && (len(guest.Apps) > 0 || d.has("load.apps") || d.has("load.assets") || d.has("listing") || d.has("chain.block_fuel"))
 	if stated, ok := table["rules"].(int64); ok {
 		editions = []uint64{uint64(max(stated, 0))}
 	} else if needsKernel || d.has("chain.vote_ticks") {

@@ -128,6 +128,7 @@ type Limits struct {
 	DebtsPaid       *float64 `toml:"debts_paid"`
 	DebtsWrittenOff *float64 `toml:"debts_written_off"`
 
+	AssetsPaid      *float64 `toml:"assets_paid"`
 	Amendments      *float64 `toml:"amendments"`
 	Stipends        *float64 `toml:"stipends"`
 	RolledNodes     *float64 `toml:"rolled_nodes"`

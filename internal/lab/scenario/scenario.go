@@ -51,6 +51,7 @@ type Scenario struct {
 	Faults    []Fault           `toml:"fault"`
 	Floods    []Flood           `toml:"flood"`
 	Amends    []Amend           `toml:"amend"`
+	Listings  []Listing         `toml:"listing"`
 	Rolls     []Roll            `toml:"roll"`
 	Stuffing  Stuffing          `toml:"stuffing"`
 	Expect    Expect            `toml:"expect"`
