@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"runtime"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -114,20 +113,26 @@ func (l *Ledger) Locate(moves []*Prepared) {
 
 // Prefetch brings into the processor's cache what the checks of some located moves will read. It changes nothing.
 func (l *Ledger) Prefetch(moves []*Prepared) {
-	a, read := l.accounts, uint64(0)
 	for some := range slices.Chunk(moves, PrefetchMoves) {
-		var ids [PrefetchMoves]*windowSlot
-		for i, m := range some {
-			ids[i] = l.applied.home(m.id)
-		}
-		for i, m := range some {
-			if ids[i] != nil {
-				read += uint64(ids[i].hash)
-			}
-			read += a.touch(m.sender) + a.touch(m.recipient)
-		}
+		l.touch(some)
 	}
-	runtime.KeepAlive(read) // or the compiler would drop the reads
+}
+
+// touch returns a sum that means nothing. If it were inlined, the compiler would see that and drop its reads.
+//
+//go:noinline
+func (l *Ledger) touch(some []*Prepared) (read uint64) {
+	var ids [PrefetchMoves]*windowSlot
+	for i, m := range some {
+		ids[i] = l.applied.home(m.id)
+	}
+	for i, m := range some {
+		if ids[i] != nil {
+			read += uint64(ids[i].hash)
+		}
+		read += l.accounts.touch(m.sender) + l.accounts.touch(m.recipient)
+	}
+	return read
 }
 
 // touch reads all that the ledger has of an account, if there is one with that number. The result means nothing.
