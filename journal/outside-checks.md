@@ -623,3 +623,7 @@ All 40 fuzz targets ran for 2 minutes each, and found nothing. The slowest tried
 - A thief with a replaced key and a program of its own, upgrades, and the loss of most disks.
 
 [An earlier design](old/promises.md) had its own check.
+
+## `upgraded` on cores of its own
+
+On seed 60113 this chain had failed twice on crowded cores, with late blocks (P42) and once with forecasts that were 30 blocks off at the median (P76). With edition 5 as the default and eight cores to itself, the same seed passed all 191 rules, and the judge caught all 53 planted errors. That points to the starved cores, but does not trace the failure of P76.
