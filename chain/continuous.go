@@ -31,8 +31,12 @@ func (c Constants) StepRate() uint64 {
 const maxRecordEpochs = 1 << 12
 
 // MostUnrecorded is how many closed epochs may follow the recorded state. Records are a window apart, so it must outlast two windows.
-// Validate sees to that only where there is a pipeline.
+// Validate sees to that only where there is a pipeline. On a Rolling chain it need only outlast an upload.
 func (c Constants) MostUnrecorded() uint64 {
+	if c.Rolling() {
+		const uploadEpochs = 128
+		return c.RecordEpochs + min(c.RecordEpochs, uploadEpochs)
+	}
 	if !c.Has(RoomForTwoWindows) || c.RecordEpochs == 0 || c.Pipelined() || !c.Continuous() {
 		return 2 * c.RecordEpochs
 	}

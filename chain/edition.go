@@ -70,6 +70,8 @@ const (
 	Appendices
 	// Assets lets the council list other assets than dollars, and lets issuers mint and burn.
 	Assets
+	// RollingRecords records states in quick succession, and has the guard count each message at its packed length.
+	RollingRecords
 
 	features
 )
@@ -104,6 +106,8 @@ var firstEdition = [features]uint64{
 	SignedFees:   5,
 	Debts:        5,
 	Assets:       5,
+
+	RollingRecords: 5,
 }
 
 // Has reports whether the edition of these constants has a feature.

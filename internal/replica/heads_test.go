@@ -34,7 +34,7 @@ func (c *cluster) poseAsLeader(as place.Credentials, v seatport.View, inboxes ..
 		Roster: func() place.Roster { return member.Roster() }, Learn: func(place.Certificate) {},
 		ReadPart: func(id parts.ID) (packed []byte, ok bool) {
 			for _, held := range inboxes {
-				packed, ok = held.Get(id)
+				packed, ok = held.Get(id, false)
 			}
 			return packed, ok
 		},

@@ -18,7 +18,7 @@ import (
 // that is not even hashed: the machine is handed to the next run as it stands. check.go goes over those ends later.
 
 // mostMessages bounds the inboxes of all runs. The ledger admits fewer after its recorded state, but a thief's heads need not.
-const mostMessages = 2 * abi.MaxMessages
+const mostMessages = chain.MaxGuardedMessages + abi.MaxMessages
 
 // handover is a machine that has ended a confirmed epoch, and waits for the run of the next. It is zero if there is none.
 type handover struct {

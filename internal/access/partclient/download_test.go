@@ -75,7 +75,7 @@ func (f *fake) Part(_ context.Context, id parts.ID) ([]byte, error) {
 	case <-f.over:
 	}
 	odd := (uint32(id.Hash[0])+id.First/parts.PartMessages)%2 == 1
-	packed, _ := inboxes.Get(id)
+	packed, _ := inboxes.Get(id, false)
 	if id.Kind != parts.OfInbox && data[id] != nil {
 		packed = partclient.Pack(id, data[id])
 	}
@@ -256,7 +256,9 @@ func FuzzUnpack(f *testing.F) {
 	f.Add(partclient.Pack(ids[1], data[ids[1]]))
 	f.Add(partclient.Pack(ids[1], make([]byte, 64<<20)))
 	for _, id := range parts.InboxIDs(inboxOf(2050), 0) {
-		packed, _ := inboxes.Get(id)
+		packed, _ := inboxes.Get(id, false)
+		f.Add(packed)
+		packed, _ = inboxes.Get(id, true)
 		f.Add(packed)
 		data[id], _ = partclient.Unpack(id, packed)
 	}

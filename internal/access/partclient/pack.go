@@ -46,6 +46,7 @@ const inColumns = 0
 //     and then a table for each kind, with `to` XORed by `from`.
 //   - A shorter one has its proof, a bitmap with the lowest bit first, and the messages. One whose
 //     bit is set has only its bytes 8 to 23, and takes the rest from the last withdrawal before it.
+//   - On a chain that is Rolling, a replica sends both as their proof and what PackByWeight gives.
 //   - Everything else travels as it is, since hashes do not compress.
 func Pack(id parts.ID, data []byte) []byte {
 	switch id.Kind {
@@ -141,6 +142,9 @@ func unpack(id parts.ID, packed []byte) (data []byte, err error) {
 		return nil, parts.ErrFalse
 	}
 	proof, rest := packed[:id.ProofSize()], packed[id.ProofSize():]
+	if len(rest) > 0 && rest[0] == inBits {
+		return unpackByWeight(slices.Clone(proof), rest, int(id.End()-id.First))
+	}
 	if !id.Full() {
 		return lengthen(slices.Clone(proof), rest, int(id.End()-id.First))
 	}

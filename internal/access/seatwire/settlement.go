@@ -23,8 +23,10 @@ type Settlement struct {
 	Escrow    uint64
 	// Short names the owners whose stakes are below the bond of NextTerms, by OwnerPrefix.
 	Short []uint64
-	// Previous is the state that was recorded before the newest, while the replicas keep it. It is zero otherwise.
+	// Previous is the oldest state that the replicas keep from before the recorded one. It is zero if they keep none.
+	// Between lists the others, oldest first.
 	Previous Previous
+	Between  []Previous
 
 	// Unbonded names the owners whose stakes are below the bond of the open epoch or of a pending one, by OwnerPrefix.
 	// OverQuota names those whose burnt bonds have taken all the places of their quotas.
@@ -103,6 +105,21 @@ func readWords(r *wire.Reader) []uint64 { return wire.ReadList(r, 8, (*wire.Read
 type Previous struct {
 	Back uint64          // It is so many epochs older than the recorded one.
 	Root chain.StateRoot // It is zero for the genesis's, which every replica makes.
+}
+
+const previousSize = 8 + 32
+
+func (p Previous) write(w *wire.Writer) {
+	w.U64(p.Back)
+	w.B32(p.Root)
+}
+
+func readPrevious(r *wire.Reader) Previous { return Previous{r.U64(), r.B32()} }
+
+func (s *Settlement) readBetween(r *wire.Reader) {
+	if s.Between = wire.ReadList(r, previousSize, readPrevious); len(s.Between) >= chain.MaxKeptStates {
+		r.Fail()
+	}
 }
 
 // OwnerPrefix is enough of an owner's key for a warning.

@@ -29,6 +29,7 @@ const (
 	sectionUnsummed   = 8
 	sectionVoting     = 9
 	sectionRecalls    = 10
+	sectionBetween    = 20
 )
 
 // OldestBase is the oldest epoch from whose end a validator may be recovering.
@@ -49,7 +50,7 @@ func (s Summary) Encode() []byte {
 		w.Section(sectionSettlement, s.Settlement.write)
 	}
 	if p := s.Settlement.Previous; p != (Previous{}) {
-		w.Section(sectionPrevious, func(w *wire.Writer) { w.U64(p.Back); w.B32(p.Root) })
+		w.Section(sectionPrevious, p.write)
 	}
 	if t := s.Settlement; len(t.Unbonded)+len(t.OverQuota) > 0 {
 		w.Section(sectionUnbonded, func(w *wire.Writer) { writeWords(w, t.Unbonded); writeWords(w, t.OverQuota) })
@@ -72,6 +73,9 @@ func (s Summary) Encode() []byte {
 	if s.Settlement.Recalls {
 		w.Section(sectionRecalls, func(w *wire.Writer) { w.Bool(true) })
 	}
+	if states := s.Settlement.Between; len(states) > 0 {
+		w.Section(sectionBetween, func(w *wire.Writer) { wire.WriteList(w, states, Previous.write) })
+	}
 	return w
 }
 
@@ -82,7 +86,8 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 	s.Settlement = SettlementOf(s.Standing)
 	r.SectionsOrSkip(wire.Sections{
 		sectionSettlement: s.Settlement.read,
-		sectionPrevious:   func(r *wire.Reader) { s.Settlement.Previous = Previous{r.U64(), r.B32()} },
+		sectionPrevious:   func(r *wire.Reader) { s.Settlement.Previous = readPrevious(r) },
+		sectionBetween:    s.Settlement.readBetween,
 		sectionUnbonded:   func(r *wire.Reader) { s.Settlement.Unbonded, s.Settlement.OverQuota = readWords(r), readWords(r) },
 		sectionDeposited:  func(r *wire.Reader) { s.Settlement.Deposited = readWords(r) },
 		sectionUnsummed:   func(r *wire.Reader) { s.Settlement.DepositsUnknown = r.Bool() },

@@ -47,7 +47,7 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 	f.resumption.observe(b)
 	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
 	load := m.open.plus(m.unrecorded(m.open.epoch - 1))
-	f.UnrecordedMiBMax = max(f.UnrecordedMiBMax, float64(load.bytes)/(1<<20))
+	f.UnrecordedMiBMax = max(f.UnrecordedMiBMax, float64(load.bytes+load.weight/8)/(1<<20))
 	raise(&f.UnrecordedStepsMax, load.steps)
 	f.BurntBonds = m.burntBonds
 	for _, s := range b.Outcome.Stipends {

@@ -65,6 +65,8 @@ type model struct {
 	closedAtRecord      uint64 // the newest epoch that was closed by the end of that block
 	signedSinceAt       uint64 // the last block that agreed on a later epoch
 
+	rolling
+
 	last            *claim // the last confirmed, or one that stands for the genesis
 	lastEpochHeader chain.Hash
 	pending         []*game          // by epoch, and then in their parents' order
@@ -256,6 +258,7 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 		m.turnTerms()
 	}
 	m.endBooks()
+	m.refillGuard()
 	m.outcome.Standing, m.outcome.Progress, m.outcome.Amended = m.standing(), m.progress(), m.amendments()
 	return m.outcome
 }

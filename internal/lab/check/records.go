@@ -16,15 +16,21 @@ const (
 )
 
 // burden is the load of some messages: what a wiped validator must fetch and execute.
-type burden struct{ bytes, steps uint64 }
+type burden struct{ bytes, weight, steps uint64 }
 
-func (b burden) plus(more burden) burden { return burden{b.bytes + more.bytes, b.steps + more.steps} }
+func (b burden) plus(more burden) burden {
+	return burden{b.bytes + more.bytes, b.weight + more.weight, b.steps + more.steps}
+}
 
-func burdenOf(message chain.Message) burden {
-	if message.Type() == abi.Withdraw {
-		return burden{16, uint64(message.Allowance)}
+func (m *model) burdenOf(message chain.Message) burden {
+	switch steps := uint64(message.Allowance); {
+	case m.rolls():
+		return burden{weight: weightOf(message), steps: steps}
+	case message.Type() == abi.Withdraw:
+		return burden{bytes: 16, steps: steps}
+	default:
+		return burden{bytes: 32, steps: steps}
 	}
-	return burden{32, uint64(message.Allowance)}
 }
 
 // unrecorded is the load of the unrecorded epochs, up to one that has closed.
@@ -48,11 +54,14 @@ func (m *model) guard(message chain.Message) *breach {
 	if m.RecordEpochs == 0 {
 		return nil
 	}
-	limit := burden{guardBytes, m.EpochSteps() / 4 * 3}
-	if earlier := uint64(m.open.withdrawals - m.outcome.FirstWithdrawal); message.Type() == abi.Withdraw && earlier < m.BlockReserve()/abi.BasicAllowance {
-		limit = burden{reserveBytes, m.EpochSteps()}
+	if m.rolls() {
+		return m.guardByWeight(message)
 	}
-	sum := m.load().plus(burdenOf(message))
+	limit := burden{bytes: guardBytes, steps: m.EpochSteps() / 4 * 3}
+	if earlier := uint64(m.open.withdrawals - m.outcome.FirstWithdrawal); message.Type() == abi.Withdraw && earlier < m.BlockReserve()/abi.BasicAllowance {
+		limit = burden{bytes: reserveBytes, steps: m.EpochSteps()}
+	}
+	sum := m.load().plus(m.burdenOf(message))
 	if sum.bytes > limit.bytes || sum.steps > limit.steps {
 		return broke(Overfull, "it brings the unrecorded load to %+v, past the guard's %+v", sum, limit)
 	}
@@ -70,7 +79,7 @@ func (m *model) paid() uint64 {
 // record takes the next header's word on which state the replicas hold, and
 // reports false if no leader could have said that.
 func (m *model) record(epoch uint64) bool {
-	allowed := epoch == m.target && (m.ticks >= m.keptUntil || m.oldTermsPaid())
+	allowed := epoch == m.target && (m.rolls() || m.ticks >= m.keptUntil || m.oldTermsPaid())
 	if m.RecordEpochs == 0 {
 		allowed = epoch == m.paid()
 	}
@@ -87,6 +96,10 @@ func (m *model) oldTermsPaid() bool {
 
 // endRecords makes the header's record, and then picks the next target.
 func (m *model) endRecords() {
+	if m.rolls() {
+		m.rollRecords()
+		return
+	}
 	if m.Rules >= fourthEdition && m.signedSinceAt == m.height && m.target != m.recorded && m.height-m.recordedAt >= max(m.Window, m.played().Window) {
 		m.keptUntil = 0
 	}
@@ -132,12 +145,15 @@ func (m *model) closes() bool {
 	case m.PipelineTicks == 0:
 		return closed == m.confirmed
 	default:
-		amongLast := 2*m.RecordEpochs-unrecorded <= 2*(roundUp(m.Window, m.PipelineTicks)+1)
+		amongLast := m.mostUnrecorded()-unrecorded <= 2*(roundUp(m.Window, m.PipelineTicks)+1)
 		return closed == m.confirmed && !amongLast || m.ticks >= m.ticksAtClose+m.PipelineTicks
 	}
 }
 
 func (m *model) mostUnrecorded() uint64 {
+	if m.rolls() {
+		return m.RecordEpochs + min(m.RecordEpochs, 128)
+	}
 	if m.Rules >= fourthEdition && m.PipelineTicks == 0 {
 		return 2 * max(m.RecordEpochs, roundUp(m.Window, m.CloseBlocks)+mostUnpaid)
 	}

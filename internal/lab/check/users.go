@@ -17,6 +17,7 @@ func (m *model) userMove(e chain.Entry) (b *breach) {
 	case e.Tip > m.assets[0].supply: // and a sum of fees might wrap
 		return broke(IllegalMove, "its tip of %d is more than all the money there is", e.Tip)
 	}
+	m.beginMove()
 	source, b := m.sourceOf(e)
 	if b != nil {
 		return b
@@ -341,7 +342,10 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 }
 
 func (m *model) append(message chain.Message) {
-	m.open.burden, m.bucket = m.open.plus(burdenOf(message)), m.bucket-min(m.bucket, uint64(message.Allowance))
+	m.open.burden = m.open.plus(m.burdenOf(message))
+	if !m.rolls() || isFuelled(message) {
+		m.bucket -= min(m.bucket, uint64(message.Allowance))
+	}
 	m.open.chunks = append(m.open.chunks, message.Chunk())
 	m.outcome.Messages = append(m.outcome.Messages, message)
 }

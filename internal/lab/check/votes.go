@@ -254,6 +254,9 @@ func (m *model) settle(move chain.Settlement) *breach {
 	} else {
 		g.won = &claim{Claim: chain.Claim{End: move.End}, parent: m.last, serial: m.outboxes[move.Epoch-1].claims}
 	}
+	if m.settledAt != m.height {
+		m.firstSettled = move.Epoch
+	}
 	if m.settledAt != m.height && move.Epoch > m.closedAtRecord {
 		m.signedSinceAt = m.height
 	}

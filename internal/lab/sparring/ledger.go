@@ -190,7 +190,7 @@ func (l *Ledger) readPart(id parts.ID) []byte {
 		return l.readEpochHeaders(id)
 	}
 	l.mu.Lock()
-	data, inbox := l.parts[id], l.past[id.Epoch]
+	data, inbox, byWeight := l.parts[id], l.past[id.Epoch], l.rules.Played().Rolling()
 	if data == nil && l.oldest.Load() <= 1 {
 		data = l.first[id]
 	}
@@ -202,7 +202,7 @@ func (l *Ledger) readPart(id parts.ID) []byte {
 		if inbox == nil || id.Epoch == l.withheld.Load() || id.Epoch < l.oldest.Load() {
 			return nil
 		}
-		packed, _ := inbox.Get(id)
+		packed, _ := inbox.Get(id, byWeight)
 		return packed
 	}
 	switch {

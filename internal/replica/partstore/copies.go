@@ -89,13 +89,13 @@ func (c *Copies) Has(want chain.Inbox) (all, begun bool) {
 }
 
 // Get returns a part of an inbox, packed, if a copy has it under the id's root.
-func (c *Copies) Get(id parts.ID) (packed []byte, ok bool) {
+func (c *Copies) Get(id parts.ID, byWeight bool) (packed []byte, ok bool) {
 	c.mu.RLock()
 	held := c.epochs[id.Epoch]
 	if !id.Valid() || !held.has(chain.Inbox{Messages: id.Messages, Root: id.Hash}) {
 		held = nil
 	}
-	pack, ok := held.part(id)
+	pack, ok := held.part(id, byWeight)
 	c.mu.RUnlock()
 	return pack(), ok
 }

@@ -137,19 +137,22 @@ func (b *inbox) has(want chain.Inbox) bool {
 	return true
 }
 
-// Get returns a part of an inbox, packed. The id's root is the receiver's to check.
-func (x *Inboxes) Get(id parts.ID) (packed []byte, ok bool) {
+// Get returns a part of an inbox, packed. The id's root is the receiver's to check. With byWeight it is packed as a Rolling chain's guard counts it.
+func (x *Inboxes) Get(id parts.ID, byWeight bool) (packed []byte, ok bool) {
 	x.mu.RLock()
-	pack, ok := x.epochs[id.Epoch].part(id)
+	pack, ok := x.epochs[id.Epoch].part(id, byWeight)
 	x.mu.RUnlock()
 	return pack(), ok
 }
 
 // part returns a function that packs a part, and needs no lock for that.
-func (b *inbox) part(id parts.ID) (pack func() []byte, ok bool) {
+func (b *inbox) part(id parts.ID, byWeight bool) (pack func() []byte, ok bool) {
 	var proof, messages []byte
 	if b != nil {
 		proof, messages, ok = b.Part(id)
+	}
+	if byWeight {
+		return func() []byte { return slices.Concat(proof, partclient.PackByWeight(messages)) }, ok
 	}
 	if ok && id.Full() {
 		compress := b.compressed[id.First/parts.PartMessages]

@@ -31,12 +31,12 @@ func TestInboxesTakeEachMessageOnceLeaveNoGapAndLetGoOfOldEpochs(t *testing.T) {
 	}
 	last := parts.ID{Kind: parts.OfInbox, Epoch: 5, Messages: 10, First: 9}
 	x.Extend(6, 0, nil)
-	if packed, ok := x.Get(last); !ok || chain.Hash(packed[len(packed)-32:]) != messages[9].Chunk() {
+	if packed, ok := x.Get(last, false); !ok || chain.Hash(packed[len(packed)-32:]) != messages[9].Chunk() {
 		t.Fatal("it lacks the closed epoch's last message")
 	}
 	x.KeepFrom(6)
 	x.Extend(5, 0, messages)
-	if _, ok := x.Get(last); ok {
+	if _, ok := x.Get(last, false); ok {
 		t.Error("it holds an epoch that it has let go of")
 	}
 }
@@ -58,7 +58,7 @@ func BenchmarkInboxes(b *testing.B) {
 			var packed []byte
 			for b.Loop() {
 				first := rand.N[uint32](1000)*parts.PartMessages + offset
-				packed, _ = x.Get(parts.ID{Kind: parts.OfInbox, Epoch: 1, Messages: chain.MaxEpochMessages - 1, First: first})
+				packed, _ = x.Get(parts.ID{Kind: parts.OfInbox, Epoch: 1, Messages: chain.MaxEpochMessages - 1, First: first}, false)
 			}
 			b.ReportMetric(float64(len(packed)), "bytes")
 		})

@@ -24,9 +24,13 @@ func SettlementOf(l *ledger.Ledger) seatwire.Settlement {
 	for number := s.Confirmed + 1; number < l.OpenEpoch(); number++ {
 		s.Pending = append(s.Pending, closed(number))
 	}
-	if oldest, recorded := l.OldestKept(), l.RecordedEpoch(); oldest < recorded {
-		e, _ := l.Epoch(oldest)
-		s.Previous = seatwire.Previous{Back: recorded - oldest, Root: e.End}
+	for i, number := range l.SupersededEpochs() {
+		e, _ := l.Epoch(number)
+		if old := (seatwire.Previous{Back: l.RecordedEpoch() - number, Root: e.End}); i == 0 {
+			s.Previous = old
+		} else {
+			s.Between = append(s.Between, old)
+		}
 	}
 	Announce(&s, l)
 	return s

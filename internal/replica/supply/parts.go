@@ -19,10 +19,10 @@ import (
 func (s *Service) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
 	case id.Kind == parts.OfInbox:
-		if packed, ok := s.copies.Get(id); ok {
+		if packed, ok := s.copies.Get(id, s.packsByWeight()); ok {
 			return packed, true
 		}
-		return s.Applied.Inboxes.Get(id)
+		return s.Applied.Inboxes.Get(id, s.packsByWeight())
 	case id.Kind == parts.OfEpochHeader:
 		return s.readEpochHeaders(id)
 	case id == parts.ManifestOf(s.Chain):
@@ -38,6 +38,10 @@ func (s *Service) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	}
 	return s.store.Get(id)
 }
+
+// packsByWeight reports whether the closed epochs are those of a Rolling chain, by its own ledger or by the leader's head.
+// Until then a node of an earlier release may be defending them, which cannot read that packing.
+func (s *Service) packsByWeight() bool { return s.ownRolls.Load() || s.headRolls.Load() }
 
 // Handler is the API of parts, on the public port and on the peers'.
 func (s *Service) Handler() (path string, handler http.Handler) {

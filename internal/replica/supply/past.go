@@ -48,7 +48,7 @@ const (
 func (s *Service) ReadSeatsPart(id parts.ID) (packed []byte, ok bool) {
 	packed, ok = s.ReadPart(id)
 	if !ok {
-		packed, ok = s.past.get(id)
+		packed, ok = s.past.get(id, s.packsByWeight())
 	}
 	if !ok {
 		s.Applied.RLock()
@@ -66,7 +66,7 @@ func (s *Service) ReadSeatsPart(id parts.ID) (packed []byte, ok bool) {
 	return packed, ok
 }
 
-func (p *past) get(id parts.ID) (packed []byte, ok bool) {
+func (p *past) get(id parts.ID, byWeight bool) (packed []byte, ok bool) {
 	if id.Kind == parts.OfEpochHeader {
 		run, _ := p.epochHeaders.Get()
 		run = runFrom(run, id)
@@ -76,7 +76,7 @@ func (p *past) get(id parts.ID) (packed []byte, ok bool) {
 		return p.first.get(id)
 	}
 	if held := p.inbox.Load(); held != nil {
-		packed, ok = held.Get(id)
+		packed, ok = held.Get(id, byWeight)
 	}
 	if ok {
 		p.served.Store(true)

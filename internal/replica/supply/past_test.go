@@ -67,7 +67,7 @@ func TestTheMessagesOfALostChainAreNotLentOnceTheReplicaHasCaughtUp(t *testing.T
 		givesWrongMessages := func() (wrong bool) {
 			for range 50 {
 				time.Sleep(100 * time.Millisecond)
-				packed, ok := r.past.get(id)
+				packed, ok := r.past.get(id, false)
 				_, err := partclient.Unpack(id, packed)
 				wrong = ok && err != nil
 			}

@@ -52,6 +52,7 @@ func (s *Service) update() []partstore.State {
 	current := s.reads.HasPassed()
 	states := s.Applied.StatesToKeep()
 	s.Applied.Look(func(l *ledger.Ledger) {
+		s.ownRolls.Store(l.Played().Rolling())
 		if l.OldestKept() > 0 && current {
 			s.first.drop()
 		}

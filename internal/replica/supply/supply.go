@@ -60,6 +60,8 @@ type Service struct {
 	uploads chan upload
 	held    atomic.Uint64 // see HeldByMajority
 
+	ownRolls, headRolls atomic.Bool // See packsByWeight.
+
 	// ahead lists the states that the peers kept when this replica started. The store keeps
 	// those instead, until this replica's ledger has recorded as new a state, or has passed a barrier.
 	// They are not trusted further, since a peer's disk may be from before an accepted loss.

@@ -20,14 +20,16 @@ import (
 // and inboxes that the leader's head names, and holds that in memory. It does so once, and whether or not a seat asks. So no seat
 // can make it fetch more, and it does not matter why its own ledger or disk is of no use.
 
-// namedStates lists the recorded state, the one before it while that is kept, and the target if that is newer. Every replica makes the genesis's itself.
+// namedStates lists the recorded state, those before it that are still kept, and the target if that is newer. Every replica makes the genesis's itself.
 func namedStates(head seatwire.Summary) (states []partstore.State) {
 	recorded := head.Standing.RecordedEpoch()
 	if recorded > 0 {
 		states = append(states, partstore.State{Epoch: recorded, Root: head.Standing.State, Recorded: true})
 	}
-	if oldest := head.OldestBase(); 0 < oldest && oldest < recorded {
-		states = append(states, partstore.State{Epoch: oldest, Root: head.Settlement.Previous.Root})
+	for _, old := range append([]seatwire.Previous{head.Settlement.Previous}, head.Settlement.Between...) {
+		if 0 < old.Back && old.Back < recorded {
+			states = append(states, partstore.State{Epoch: recorded - old.Back, Root: old.Root})
+		}
 	}
 	if t := head.Settlement; t.Target > recorded {
 		states = append(states, partstore.State{Epoch: t.Target, Root: t.TargetEnd})
@@ -65,6 +67,7 @@ func (s *Service) keepWanting(ctx context.Context) error {
 		head, heard := s.Heads.Followed()
 		epochHeaders, learnt := s.epochHeaders.Get()
 		if head.Live {
+			s.headRolls.Store(head.Settlement.Voting) // The two came with one edition.
 			s.store.Name(namedStates(head.Summary))
 			named := namedInboxes(head.Summary, epochHeaders)
 			// The open epoch's copier stays, since its messages often come a moment after the head.

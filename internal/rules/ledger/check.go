@@ -42,6 +42,7 @@ type view interface {
 	PaidEpoch() uint64
 	Stage() chain.Stage
 	unrecorded() load
+	guardTokens() uint64
 	Period() uint64
 	UsedSteps() uint64
 	stepsDrawn() uint64

@@ -45,6 +45,7 @@ type Epoch struct {
 
 	// These are 0 on an hourly chain.
 	steps        uint64 // the sum of its allowances, from the close
+	weight       uint64 // that of its messages so far, if the chain is Rolling
 	skipped      uint64 // See Stamp.
 	unrefundable uint64 // the sum of its other deposits, until it is confirmed; no rule reads it
 

@@ -100,3 +100,37 @@ func (l *Ledger) checkBonds() error {
 
 // UseLane counts so many more game moves against the block.
 func (d *Draft) UseLane(moves uint64) { d.used.laneMoves += moves }
+
+// Weigh counts so many more bits in the open epoch, as if earlier blocks had admitted them within the guard's rate.
+func (l *Ledger) Weigh(bits uint64) {
+	l.open().weight += bits
+	l.refillGuard()
+}
+
+// Draw counts so many more bits in the open epoch, as if the next block had admitted them.
+func (l *Ledger) Draw(bits uint64) {
+	l.open().weight += bits
+	l.weightDrawn = min(l.weightDrawn+bits, chain.BurstWeight)
+}
+
+// UnrecordedWeight is what the guard counts.
+func (l *Ledger) UnrecordedWeight() uint64 { return l.unrecorded().weight }
+
+// Admit adds a move's message to the block if there is room, without its id or its fee.
+func (d *Draft) Admit(m chain.Message) bool {
+	if d.Room() == 0 || !fits(d.l, d.used, m, 0) {
+		return false
+	}
+	d.used.moves++
+	d.admit(m)
+	return true
+}
+
+// Keep ends a draft, and makes it the ledger's next block.
+func (d *Draft) Keep() *chain.Block {
+	defer d.keep()
+	return d.endBlock()
+}
+
+// CountDeposits counts so many more deposits in the open epoch.
+func (l *Ledger) CountDeposits(n uint32) { l.open().Deposits += n }

@@ -19,19 +19,23 @@ func (w *world) offer(m chain.Move, copies uint64) (saved uint64) {
 	return saved
 }
 
-func newChain(t *testing.T) *world {
-	c := chain.ReferenceContinuous()
+func newChain(t *testing.T) *world { return chainOf(t, chain.DefaultRules) }
+
+func chainOf(t *testing.T, rules uint64) *world {
+	c := chain.ReferenceContinuousOf(rules)
 	c.Bond, c.MoveFee = bond, 0
 	return newWorld(t, c)
 }
 
-// No epoch is confirmed meanwhile. The last of each block's withdrawals is a real move, and the others are only counted.
+// No epoch is confirmed meanwhile. The last of each block's withdrawals are real moves, and the others are only counted.
 func TestANewChainAdmitsThreeMillionWithdrawalsWhileASeatHoldsOut(t *testing.T) {
+	const ofAHundredDollars = 49 // bits
 	withdrawal := chain.Withdraw{To: bob, Amount: 1}
 	for _, perBlock := range []uint32{20_000, 39_000} {
 		w := newChain(t)
 		for saved := uint32(0); saved < 3_000_000; saved += perBlock {
-			if w.Fill(perBlock-1, 0); w.offer(withdrawal, 1) != 1 {
+			w.Fill(perBlock-513, 0)
+			if w.Draw(uint64(perBlock-513) * ofAHundredDollars); w.offer(withdrawal, 513) != 513 { // That is more than the reserve.
 				t.Fatalf("at %d a block, block %d is short of room, after %d withdrawals", perBlock, w.Height(), saved)
 			}
 		}
@@ -41,8 +45,8 @@ func TestANewChainAdmitsThreeMillionWithdrawalsWhileASeatHoldsOut(t *testing.T) 
 	}
 }
 
-func TestTheGuardStopsAtItsLimitsInBytes(t *testing.T) {
-	w := newChain(t)
+func TestTheGuardOfEdition4StopsAtItsLimitsInBytes(t *testing.T) {
+	w := chainOf(t, chain.ProgressRules)
 	withdrawal, transfer := chain.Withdraw{To: bob, Amount: 1}, chain.Transfer{To: bob, Amount: 1}
 	var bytes uint64
 	// fillTo counts messages of both sizes into the open epoch, and closes it.

@@ -19,6 +19,8 @@ type pace struct {
 
 	sinceClose uint64 // in ticks
 	serial     uint64 // of the last confirmed claim
+
+	rolling
 }
 
 // hourlyPace is the pace of a ledger that has only ever been hourly.
@@ -33,7 +35,9 @@ func (l *Ledger) Period() uint64 { return l.period }
 // keepPace ends a block, after any close.
 func (d *Draft) keepPace() {
 	l, c := d.l, d.before.constants
-	l.sumBacklog()
+	if l.sumBacklog(); l.constants.Rolling() {
+		l.refillGuard()
+	}
 	if !c.Continuous() {
 		l.pace = l.hourlyPace()
 		return

@@ -12,9 +12,8 @@ import (
 // names a confirmed state as its target, and records it once a majority of the replicas
 // has it on disk. The genesis counts as recorded.
 //
-// All that follows the recorded state is never more than one hourly epoch may hold. On an hourly
-// chain every epoch is a target, and the next does not close until it is recorded. With
-// RecordEpochs only some are, and no close waits for an upload, but admission slows down.
+// On an hourly chain every epoch is a target, and the next does not close until it is recorded. With RecordEpochs only some are,
+// and no close waits for an upload, but a guard slows admission down. From edition 5, rolling.go and guard.go have those rules.
 //
 // A state is a target only once its epoch is paid. Whoever starts from the recorded
 // state can therefore prove every page that is still to be paid.
@@ -32,7 +31,9 @@ func (d *Draft) Record(epoch uint64) {
 
 // mayLetGo reports whether no game can need the state before the recorded one. None does once all that
 // came before new terms is paid, since the next will start from a recorded state, as an hourly one does.
-func (l *Ledger) mayLetGo(unpaid bool) bool { return l.keeping == 0 || l.drains() && !unpaid }
+func (l *Ledger) mayLetGo(unpaid bool) bool {
+	return l.constants.Rolling() || l.keeping == 0 || l.drains() && !unpaid
+}
 
 // RecordedEpoch is the newest epoch whose end state is recorded, or 0 for the genesis.
 func (l *Ledger) RecordedEpoch() uint64 {
@@ -55,6 +56,10 @@ func (l *Ledger) drains() bool { return l.constants.RecordEpochs == 0 || l.Chang
 // that was recorded before may be under way, so that state is kept for a window of any ticks.
 func (d *Draft) endRecord(tick bool) {
 	l, c, was := d.l, d.l.constants, d.before.head.Recorded
+	if c.Rolling() {
+		d.rollRecords(tick)
+		return
+	}
 	if tick && l.keeping > 0 {
 		l.keeping--
 	}
@@ -97,20 +102,23 @@ func (d *Draft) downloadsAreOver() bool {
 // OldestKept is the epoch from whose end state a node may still be catching up.
 // The replicas keep that state, and the inboxes of all later epochs.
 func (l *Ledger) OldestKept() uint64 {
-	if l.keeping > 0 {
+	switch {
+	case l.keeping > 0:
 		return l.previous
+	case len(l.superseded) > 0:
+		return l.superseded[0].epoch
 	}
 	return l.RecordedEpoch()
 }
 
-// KeptStates lists the epochs whose end states the replicas keep, apart from the genesis: OldestKept, the recorded
+// KeptStates lists the epochs whose end states the replicas keep, apart from the genesis: the superseded ones, the recorded
 // one and the target. Where the newest confirmed epoch is sure to be the next target, it is listed already.
 func (l *Ledger) KeptStates() (kept []Epoch) {
 	next := l.target
 	if l.constants.RecordEpochs == 0 && next == l.RecordedEpoch() {
 		next = l.ConfirmedEpoch()
 	}
-	for _, number := range slices.Compact([]uint64{l.OldestKept(), l.RecordedEpoch(), next}) {
+	for _, number := range slices.Compact(append(l.SupersededEpochs(), l.RecordedEpoch(), next)) {
 		if e, ok := l.Epoch(number); ok {
 			kept = append(kept, e)
 		}
@@ -126,14 +134,14 @@ func (l *Ledger) prune() {
 	}
 }
 
-// load is what a validator without a disk must fetch and execute.
-type load struct{ bytes, steps uint64 }
+// load is what a validator without a disk must fetch and execute. A Rolling chain goes by its weight, and any other by its bytes.
+type load struct{ bytes, weight, steps uint64 }
 
 func (l *Ledger) loadOf(first, last uint64) (sum load) {
 	for number := first; number <= last; number++ {
 		e := l.epoch(number)
 		sum.bytes += chain.PackedSize(abi.Withdraw)*uint64(e.Withdrawals) + chain.PackedSize(abi.Transfer)*uint64(e.Messages-e.Withdrawals)
-		sum.steps += e.steps
+		sum.weight, sum.steps = sum.weight+e.weight, sum.steps+e.steps
 	}
 	return sum
 }
@@ -147,7 +155,8 @@ func (l *Ledger) sumBacklog() {
 
 // unrecorded is the load of all that follows the recorded state, the open epoch included.
 func (l *Ledger) unrecorded() load {
-	return load{l.backlog.bytes + l.loadOf(l.OpenEpoch(), l.OpenEpoch()).bytes, l.backlog.steps + l.inbox.steps}
+	open := l.loadOf(l.OpenEpoch(), l.OpenEpoch())
+	return load{l.backlog.bytes + open.bytes, l.backlog.weight + open.weight, l.backlog.steps + l.inbox.steps}
 }
 
 // guard narrows the room for a message, so that a validator without a disk can always catch up in time. The last

@@ -104,6 +104,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(formerFeesSection, l.writeFormerFees)
 	tail.Section(debtsSection, l.writeDebts)
 	tail.Section(witnessesSection, l.writeWitnessing)
+	tail.Section(rollingSection, l.writeRolling)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -199,6 +200,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		unbondingSection:    next.readLaterUnbonding,
 		unrefundableSection: next.readUnrefundable, applicationsSection: next.readApplications,
 		votesSection: next.readVotes, witnessesSection: next.readWitnessing,
+		rollingSection: next.readRolling,
 	})
 	err := r.Done()
 	if err == nil {

@@ -47,15 +47,17 @@ func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 }
 
 // By hand: 125.8 MB of state and 50.6 of inboxes take 157.7 s, 3,355 million steps 37.7 s, and the epochs 5.9 s.
-// Edition 5 has twice as many epochs, and the kernel's heap is 17 MiB larger than scratch.
+// In edition 5, 132.1 MB of state and 105.9 of weight take 212.8 s, the largest call 0.8 s, and the epochs 7.1 s.
+// The kernel's state has 9.5 MB more: the heap and the accounts' assets, less scratch and three quarters of the deposits' records.
 func TestANewChainsRecoveryAndExodus(t *testing.T) {
 	voting := chain.ReferenceContinuousOf(chain.KernelRules)
-	type figures struct{ recoveryS, steadyPerS float64 }
+	type figures struct{ recoveryS, steadyPerS, mixPerS, atOnce float64 }
 	for c, want := range map[chain.Constants]figures{
-		chain.ReferenceContinuousOf(chain.ProgressRules): {202, 2586}, voting: {210, 2591}, voting.WithKernel(): {226, 2591},
+		chain.ReferenceContinuousOf(chain.ProgressRules): {202, 2586, 0, 3 << 20},
+		voting: {221, 18_260, 13_158, 0}, voting.WithKernel(): {229, 18_260, 13_158, 0},
 	} {
 		p, err := Derive(c, assumed, reference)
-		if err != nil || (figures{p.WorstRecoveryS, p.SteadyPerS}) != want || p.BurstPerS != 19_848 || p.AtOnce != 3<<20 {
+		if err != nil || (figures{p.WorstRecoveryS, p.SteadyPerS, p.MixPerS, float64(p.AtOnce)}) != want || p.BurstPerS != 19_848 {
 			t.Errorf("%+v, %v", p, err)
 		}
 	}

@@ -39,6 +39,10 @@ const (
 	headersPercent = 7
 	// proofPerMessage shares out the 22 hashes that prove a part of an inbox.
 	proofPerMessage = (1 + 22*32.0) / parts.PartMessages
+	// heaviestMessage is the most that a message weighs for each abi.BasicAllowance of its steps.
+	heaviestMessage = 296
+	// mostPerAssetNumber is the packed size of an account's asset, which has 9 bits.
+	mostPerAssetNumber = 1.25
 )
 
 // MostReplays is how many confirmed epochs a validator downloads ahead of the one that it executes. It is more than
@@ -69,13 +73,16 @@ func (r Recovery) Fits() bool { return r.Total() <= r.Budget }
 func LargestState(c chain.Constants) uint64 {
 	const guest = 8 * parts.Span
 	withdrawals, deposits := float64(c.EpochMessages()), float64(c.EpochMessages())
-	if c.RecordEpochs > 0 {
+	switch {
+	case c.Kernel(): // The first kernel starts on cleared memory.
+		deposits = min(deposits, chain.MaxEpochDeposits)
+	case c.RecordEpochs > 0 && !c.Rolling():
 		deposits = min(deposits, chain.MaxUnrecordedBytes/4*3/abi.MessageSize)
 	}
 	stored := 8.0 * abi.ScratchWords
 	if c.Kernel() { // Its heap takes the place of scratch.
 		const workspace = 1 << 20 // the table of applications, and what the last call left in its stack and its undo log
-		stored = abi.HeapCells*abi.CellSize + workspace
+		stored = abi.HeapCells*abi.CellSize + workspace + mostPerAssetNumber*abi.MaxAccounts
 	}
 	return uint64(guest + partclient.MostPerBalance*abi.MaxAccounts + stored +
 		partclient.MostPerRecord*(withdrawals+deposits) + partclient.MostPerVerdict*withdrawals)
@@ -94,7 +101,13 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 		each = partclient.MostPerData
 	}
 	inbox := messages * (each + proofPerMessage)
-	if c.RecordEpochs > 0 {
+	switch {
+	case c.Rolling():
+		// A message is executed while later ones are downloaded. Its weight covers both, unless steps are slower than the guard assumes.
+		inbox = float64(min(chain.GuardWeight, c.EpochSteps()/abi.BasicAllowance*heaviestMessage) / 8)
+		covered := download(float64(r.Steps) / chain.StepsPerBit / 8)
+		r.History = max(h.commit(r.Steps)-covered, 0) + h.commit(min(c.BlockSteps, r.Steps))
+	case c.RecordEpochs > 0:
 		const perGuarded = partclient.MostPerGuarded + proofPerMessage/16
 		guarded := float64(min(c.EpochSteps()/abi.BasicAllowance*abi.MessageSize, chain.MaxUnrecordedBytes))
 		// The guard's last quarter takes only withdrawals, so it arrives while the calls before it are executed.
@@ -102,15 +115,18 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 			guarded, r.History = guarded-last, download(last*perGuarded)
 			r.Steps = min(r.Steps, r.Steps/4*3+uint64(last)/chain.PackedSize(abi.Withdraw)*abi.BasicAllowance)
 		}
-		// An epoch's last part is not compressed, and costs the least price however short it is.
-		inbox = guarded*perGuarded + float64(c.MostUnrecorded()+1)*seatwire.LeastPrice
+		inbox, r.History = guarded*perGuarded, max(r.History, h.commit(r.Steps))
+	default:
+		r.History = h.commit(r.Steps)
+	}
+	if c.RecordEpochs > 0 {
+		// An epoch's last part costs the least price however short it is.
+		inbox += float64(c.MostUnrecorded()+1) * seatwire.LeastPrice
 		trips := c.MostUnrecorded()/uint64(partclient.Outstanding*h.majority()) + c.MostUnrecorded()/parts.MostEpochHeaders + 2
 		ends := float64((chain.MaxUnpaid+2)*stateBytes/32) * worstHashesPerStep * h.HashNs / float64(h.Cores)
 		r.Epochs = time.Duration(trips)*roundTrip + time.Duration(ends)
 	}
 	r.InboxBytes, r.State, r.Inbox = uint64(inbox), download(float64(stateBytes)), download(inbox)
-
-	r.History = max(r.History, h.commit(r.Steps))
 	return r
 }
 
