@@ -12,12 +12,16 @@ const (
 	MaxAccounts = 1 << 23
 	MaxData     = 240
 	MaxResult   = 56
+	MaxAssets   = 512
 )
+
+// Dollars is the asset of every account but a purse.
+const Dollars = 0
 
 // Status says why money did not move. It is 0 if it did.
 type Status uint64
 
-// The statuses of Debit and Credit.
+// The statuses of Take, Pay, Debit and Credit.
 const (
 	Overdraft Status = 2
 	Overflow  Status = 3
@@ -29,13 +33,14 @@ const (
 
 // Call is what the kernel tells an application.
 type Call struct {
-	From, Allowance uint32 // the caller's account, and the call's fuel
-	Argument        uint64
-	Limit           uint64 // the most cents that the caller lets this call take
-	Height, Time    uint64 // of the call's block; the time is in Unix milliseconds
-	Payer, Asset    uint32
-	length          uint64
-	data            [MaxData / 8]uint64
+	From, Allowance   uint32 // the caller's account, and the call's fuel
+	Argument          uint64
+	Limit             uint64 // the most that the caller lets this call take, in units of Asset
+	Height, Time      uint64 // of the call's block; the time is in Unix milliseconds
+	Payer, Asset      uint32 // the account that the limit is of, and its asset
+	length            uint64
+	data              [MaxData / 8]uint64
+	Payee, PayeeAsset uint32 // the account that the caller asks to have paid, or else From, and its asset
 }
 
 type result struct {
@@ -47,7 +52,7 @@ type result struct {
 const (
 	inputAt, resultAt, scratchAt, scratchSize = 0x0102_0000 - 384, 0x0102_0000 - 64, 0x0600_0000, 32 << 20
 
-	sysExit, sysTake, sysPay, sysBalance, sysHolds, sysEmit = 0, 1, 2, 3, 4, 5
+	sysExit, sysTake, sysPay, sysBalance, sysHolds, sysEmit, sysAssetOf = 0, 1, 2, 3, 4, 5, 6
 )
 
 func at[T any](address uintptr) *T { return (*T)(unsafe.Add(nil, address)) }
@@ -82,15 +87,21 @@ func statusOf(answer uint64) Status {
 	return Status(answer)
 }
 
-// Debit moves money from the caller to the application, within the call's limit.
-func Debit(account uint32, cents uint64) Status {
-	return statusOf(system(0, uint64(account), cents, 0, sysTake))
+// Take moves some of an asset from the call's payer to the application, within the call's limit.
+func Take(asset, account uint32, units uint64) Status {
+	return statusOf(system(uint64(asset), uint64(account), units, 0, sysTake))
 }
 
-// Credit moves money that the application holds to any account that is open.
-func Credit(account uint32, cents uint64) Status {
-	return statusOf(system(0, uint64(account), cents, 0, sysPay))
+// Pay moves some of what the application holds to any account of that asset that is open.
+func Pay(asset, account uint32, units uint64) Status {
+	return statusOf(system(uint64(asset), uint64(account), units, 0, sysPay))
 }
+
+// Debit is Take for dollars.
+func Debit(account uint32, cents uint64) Status { return Take(Dollars, account, cents) }
+
+// Credit is Pay for dollars.
+func Credit(account uint32, cents uint64) Status { return Pay(Dollars, account, cents) }
 
 // Must ends the call and undoes it, unless the money has moved.
 func Must(s Status) {
@@ -99,11 +110,22 @@ func Must(s Status) {
 	}
 }
 
+// BalanceOf is what an account has of an asset, which is 0 unless that is its own.
+func BalanceOf(asset, account uint32) uint64 {
+	return system(uint64(asset), uint64(account), 0, 0, sysBalance)
+}
+
+// Holding is what the application has of an asset.
+func Holding(asset uint32) uint64 { return system(uint64(asset), 0, 0, 0, sysHolds) }
+
+// AssetOf is an account's asset, or MaxAssets if it is not open.
+func AssetOf(account uint32) uint32 { return uint32(system(uint64(account), 0, 0, 0, sysAssetOf)) }
+
 // Balance is the cents that an account has.
-func Balance(account uint32) uint64 { return system(0, uint64(account), 0, 0, sysBalance) }
+func Balance(account uint32) uint64 { return BalanceOf(Dollars, account) }
 
 // Holds is the cents that the application has.
-func Holds() uint64 { return system(0, 0, 0, 0, sysHolds) }
+func Holds() uint64 { return Holding(Dollars) }
 
 // Emit records an event. A call that emits more than four faults.
 func Emit(a, b, c, d uint64) { system(a, b, c, d, sysEmit) }

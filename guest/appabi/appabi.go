@@ -33,9 +33,11 @@ type Input struct {
 	Payer, Asset    uint32
 	Length          uint64
 	Data            [abi.MaxData]byte
+	// Payee is the account that the call names to be paid, or else From.
+	Payee, PayeeAsset uint32
 }
 
-// Dollars is the asset of every account.
+// Dollars is the asset of every account but a purse.
 const Dollars = 0
 
 // System calls. The number is in a7, the arguments are from a0 up, and the answer replaces a0.
@@ -46,6 +48,7 @@ const (
 	SysBalance        // asset, account; answers its balance
 	SysHolds          // asset; answers what the application holds
 	SysEmit           // the four words of an event
+	SysAssetOf        // account; answers its asset, or abi.MaxAssets if it is not open
 )
 
 // Limits on one call.

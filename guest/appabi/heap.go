@@ -15,7 +15,7 @@ type Application struct {
 	Instructions uint32
 	Constants    uint32 // in bytes
 	Root         Link   // of its storage
-	_            uint32
+	Holdings     Link   // of what it holds of other assets than dollars
 	Room         uint64 // how many more cells its storage may take
 	Cents        uint64 // that it holds
 }
@@ -37,3 +37,12 @@ func (l Link) Address() uint64 { return abi.Heap + uint64(l) }
 func (l Link) Branch(level int, index uint64) uint64 {
 	return l.Address() + 4*(index>>(3*uint(level)&63)&7)
 }
+
+// Holdings are a tree like that of storage, with HoldingLevels above each cell of CellHoldings assets.
+const (
+	HoldingLevels = 3
+	CellHoldings  = abi.CellSize / 8
+)
+
+// Holding is the address of an asset's word, if this is its cell.
+func (l Link) Holding(asset uint64) uint64 { return l.Address() + 8*(asset%CellHoldings) }

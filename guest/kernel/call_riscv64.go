@@ -29,17 +29,17 @@ func (c *context) call(m *message) (status uint8) {
 	switch {
 	case c.fuel < 0:
 		// The allowance may be as low as abi.BasicAllowance, which pays for clearing no more than the data.
-		input().Length = 0
+		input().Length, c.payee = 0, 0
 		*at[dataArea](addressOf(&input().Data)) = dataArea{}
 		return abi.OutOfFuel
-	case c.header == 0 || m.from|m.to >= abi.MaxAccounts:
+	case c.header == 0 || m.from|m.to >= abi.MaxAccounts || c.payee > abi.MaxAccounts:
 		status = abi.Invalid
 	default:
 		c.begin(m)
 		enter()
 		status = c.finish(m)
 	}
-	*at[inputArea](appabi.InputStart) = inputArea{}
+	*at[inputArea](appabi.InputStart), c.payee = inputArea{}, 0
 	return status
 }
 
@@ -54,6 +54,10 @@ func (c *context) begin(m *message) {
 	in, s := input(), state()
 	in.From, in.Allowance, in.Payer, in.Argument, in.Limit = m.from, m.allowance, m.to, m.seed, m.amount
 	in.Height, in.Time = s.Height, s.Time
+	if in.Payee = m.from; c.payee > 0 {
+		in.Payee = uint32(c.payee - 1)
+	}
+	in.Asset, in.PayeeAsset = uint32(*assetOf(c.payer)), uint32(*assetOf(uint64(in.Payee)))
 
 	*at[[32]uint64](registersAt) = [32]uint64{}
 	*register(sp), *register(a0) = appabi.InputStart, appabi.InputStart

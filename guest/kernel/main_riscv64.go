@@ -12,7 +12,10 @@
 //	system     the system calls, which are an application's only way to money
 package main
 
-import "github.com/kestrel-bridge/kestrel/guest/abi"
+import (
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/appabi"
+)
 
 // main is there for the linker, which insists on one.
 func main() {}
@@ -49,6 +52,10 @@ func epoch() {
 			s := state()
 			s.Accounts, s.Height, s.Time = min(uint64(m.from), abi.MaxAccounts), m.amount, m.seed
 			status = abi.Accepted
+		case abi.Open:
+			status = open(m)
+		case abi.Payee:
+			c.payee, status = uint64(m.to)+1, abi.Accepted
 		}
 		*at[uint8](abi.Verdicts + i) = status
 	}
@@ -58,6 +65,20 @@ func epoch() {
 func writeRecord(number uint64, m *message, status uint8) {
 	r := at[record](abi.Outbox + abi.RecordSize*number)
 	r.epochAndStatus, r.to, r.amount = uint32(m.seed)<<abi.StatusBits|uint32(status), m.to, m.amount
+}
+
+// open makes a purse of an account. Whatever a guest from before the kernel had left at that index would be dollars, so it goes.
+//
+// The ledger takes both accounts of a transfer or a withdrawal from one asset, so only calls need ask whose an account is.
+//
+//go:nosplit
+func open(m *message) uint8 {
+	to := uint64(m.to)
+	if to >= abi.MaxAccounts || m.amount-1 >= abi.MaxAssets-1 || *assetOf(to) != appabi.Dollars {
+		return abi.Invalid
+	}
+	*assetOf(to), *balance(to) = uint16(m.amount), 0
+	return abi.Accepted
 }
 
 // deposit writes the record first. A credit with no record would also be refunded.

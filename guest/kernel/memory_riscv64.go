@@ -40,6 +40,8 @@ type context struct {
 
 	// The bytes of the next deployment that have arrived.
 	stagedCode, stagedConstants uint64
+
+	payee uint64 // one more than the account that the next call asks its application to pay, or 0
 }
 
 // message is abi's layout of a message, and record that of a record.
@@ -74,6 +76,8 @@ func report() *appabi.Report { return at[appabi.Report](abi.Report) }
 func input() *appabi.Input { return at[appabi.Input](appabi.InputStart) }
 
 func balance(account uint64) *uint64 { return at[uint64](abi.Balances + 8*account) }
+
+func assetOf(account uint64) *uint16 { return at[uint16](abi.AssetOf + 2*account) }
 
 // register takes 8 times a register's number, as instructions give it.
 func register(offset uint8) *uint64 { return at[uint64](registersAt + uint64(offset)) }

@@ -31,6 +31,8 @@ func (c *context) systemCall() {
 		*answer = c.holds(*register(a0))
 	case appabi.SysEmit:
 		c.emit()
+	case appabi.SysAssetOf:
+		*answer = c.assetOf(*register(a0))
 	default:
 		c.fault(appabi.BadSystemCall)
 	}
@@ -64,12 +66,12 @@ func (c *context) exit(status, address, length uint64) {
 func (c *context) take(asset, account, amount uint64) uint64 {
 	c.charge(appabi.WalkFuel)
 	switch {
-	case asset != appabi.Dollars || account != c.payer:
+	case account != c.payer || asset != uint64(*assetOf(account)):
 		return abi.Invalid
 	case amount > c.limit:
 		return abi.OverLimit
 	}
-	status := c.move(balance(account), &c.app().Cents, amount)
+	status := c.move(balance(account), c.placeFor(asset), amount)
 	if status == abi.Accepted {
 		c.limit -= amount
 	}
@@ -81,10 +83,10 @@ func (c *context) take(asset, account, amount uint64) uint64 {
 //go:nosplit
 func (c *context) pay(asset, account, amount uint64) uint64 {
 	c.charge(appabi.WalkFuel)
-	if asset != appabi.Dollars || account >= state().Accounts {
+	if account >= state().Accounts || asset != uint64(*assetOf(account)) {
 		return abi.Invalid
 	}
-	return c.move(&c.app().Cents, balance(account), amount)
+	return c.move(c.holding(asset), balance(account), amount)
 }
 
 // move is the only way in which a call changes money. What one side loses, the other gains.
@@ -105,17 +107,57 @@ func (c *context) move(from, to *uint64, amount uint64) uint64 {
 //go:nosplit
 func (c *context) balanceOf(asset, account uint64) uint64 {
 	c.charge(appabi.WalkFuel)
-	if asset != appabi.Dollars || account >= abi.MaxAccounts {
+	if account >= abi.MaxAccounts || asset != uint64(*assetOf(account)) {
 		return 0
 	}
 	return *balance(account)
 }
 
+//go:nosplit
 func (c *context) holds(asset uint64) uint64 {
-	if asset != appabi.Dollars {
+	if asset >= abi.MaxAssets {
 		return 0
 	}
-	return c.app().Cents
+	return *c.holding(asset)
+}
+
+//go:nosplit
+func (c *context) assetOf(account uint64) uint64 {
+	c.charge(appabi.WalkFuel)
+	if account >= state().Accounts {
+		return abi.MaxAssets
+	}
+	return uint64(*assetOf(account))
+}
+
+// holding is the word that says how much of an asset the application holds. If it has never taken any, that
+// lies in the cell that stays zero, and nothing but 0 can be taken out of it. So paying never needs room.
+//
+//go:nosplit
+func (c *context) holding(asset uint64) *uint64 {
+	if asset == appabi.Dollars {
+		return &c.app().Cents
+	}
+	c.charge(appabi.WalkFuel)
+	link := c.app().Holdings
+	for level := appabi.HoldingLevels - 1; level >= 0; level-- {
+		link = *at[appabi.Link](link.Branch(level, asset/appabi.CellHoldings))
+	}
+	return at[uint64](link.Holding(asset))
+}
+
+// placeFor is holding for a word that may grow. It takes the cells that are missing out of the application's room.
+//
+//go:nosplit
+func (c *context) placeFor(asset uint64) *uint64 {
+	if asset == appabi.Dollars {
+		return &c.app().Cents
+	}
+	link := c.follow(addressOf(&c.app().Holdings))
+	for level := appabi.HoldingLevels - 1; level >= 0; level-- {
+		link = c.follow(link.Branch(level, asset/appabi.CellHoldings))
+	}
+	return at[uint64](link.Holding(asset))
 }
 
 //go:nosplit

@@ -10,12 +10,12 @@
 // A call that returns anything but ACCEPTED is undone whole.
 enum status { ACCEPTED = 1, OVERDRAFT, OVERFLOW, INVALID, KESTREL_OVER_LIMIT = 8 };
 enum { MAX_ACCOUNTS = 1 << 23, SCRATCH_WORDS = 1 << 22, MAX_DATA = 240, MAX_RESULT = 56 };
-enum { KESTREL_DOLLARS }; // the only asset
+enum { KESTREL_DOLLARS, KESTREL_MAX_ASSETS = 512 }; // Other assets have the numbers between.
 
 struct call {
 	uint32_t from, allowance; // the caller's account, and the call's fuel
 	uint64_t argument;
-	uint64_t limit;        // the most that the caller lets this call take
+	uint64_t limit;        // the most that the caller lets this call take, in units of the asset
 	uint64_t height, time; // of the call's block; the time is in Unix milliseconds
 	uint32_t payer, asset; // the account that the limit is of, and its asset
 	uint64_t length;       // The data has so many bytes, and zeros follow.
@@ -23,6 +23,7 @@ struct call {
 		uint8_t bytes[MAX_DATA];
 		uint64_t words[MAX_DATA / 8];
 	};
+	uint32_t payee, payee_asset; // the account that the caller asks to have paid, or else its own, and its asset
 };
 
 static enum status on_call(const struct call *call);
@@ -39,7 +40,7 @@ static struct {
 	};
 } *const result = (void *)(0x01020000 - 64);
 
-enum kestrel_system_call { KESTREL_EXIT, KESTREL_TAKE, KESTREL_PAY, KESTREL_BALANCE, KESTREL_HOLDS, KESTREL_EMIT };
+enum kestrel_system_call { KESTREL_EXIT, KESTREL_TAKE, KESTREL_PAY, KESTREL_BALANCE, KESTREL_HOLDS, KESTREL_EMIT, KESTREL_ASSET_OF };
 
 static inline uint64_t kestrel_system(enum kestrel_system_call number, uint64_t a, uint64_t b, uint64_t c)
 {
@@ -48,21 +49,30 @@ static inline uint64_t kestrel_system(enum kestrel_system_call number, uint64_t 
 	return a0;
 }
 
-// debit moves money from the caller to the application, within the call's limit.
-static inline enum status debit(uint32_t account, uint64_t cents)
+// kestrel_take moves some of an asset from the call's payer to the application, within the call's limit.
+static inline enum status kestrel_take(uint32_t asset, uint32_t account, uint64_t units)
 {
-	return kestrel_system(KESTREL_TAKE, KESTREL_DOLLARS, account, cents);
+	return kestrel_system(KESTREL_TAKE, asset, account, units);
 }
 
-// credit moves money that the application holds to any account that is open.
-static inline enum status credit(uint32_t account, uint64_t cents)
+// kestrel_pay moves some of what the application holds to any account of that asset that is open.
+static inline enum status kestrel_pay(uint32_t asset, uint32_t account, uint64_t units)
 {
-	return kestrel_system(KESTREL_PAY, KESTREL_DOLLARS, account, cents);
+	return kestrel_system(KESTREL_PAY, asset, account, units);
 }
 
-// kestrel_balance is the cents that an account has, and kestrel_holds those that the application has.
-static inline uint64_t kestrel_balance(uint32_t account) { return kestrel_system(KESTREL_BALANCE, KESTREL_DOLLARS, account, 0); }
-static inline uint64_t kestrel_holds(void) { return kestrel_system(KESTREL_HOLDS, KESTREL_DOLLARS, 0, 0); }
+// kestrel_balance_of is what an account has of an asset, and kestrel_holding what the application has.
+static inline uint64_t kestrel_balance_of(uint32_t asset, uint32_t account) { return kestrel_system(KESTREL_BALANCE, asset, account, 0); }
+static inline uint64_t kestrel_holding(uint32_t asset) { return kestrel_system(KESTREL_HOLDS, asset, 0, 0); }
+
+// kestrel_asset_of is an account's asset, or KESTREL_MAX_ASSETS if it is not open.
+static inline uint32_t kestrel_asset_of(uint32_t account) { return kestrel_system(KESTREL_ASSET_OF, account, 0, 0); }
+
+// These four are the same in dollars.
+static inline enum status debit(uint32_t account, uint64_t cents) { return kestrel_take(KESTREL_DOLLARS, account, cents); }
+static inline enum status credit(uint32_t account, uint64_t cents) { return kestrel_pay(KESTREL_DOLLARS, account, cents); }
+static inline uint64_t kestrel_balance(uint32_t account) { return kestrel_balance_of(KESTREL_DOLLARS, account); }
+static inline uint64_t kestrel_holds(void) { return kestrel_holding(KESTREL_DOLLARS); }
 
 // kestrel_emit records an event of four words. A call that emits more than four events faults.
 static inline void kestrel_emit(uint64_t a, uint64_t b, uint64_t c, uint64_t d)

@@ -8,6 +8,9 @@ use core::arch::asm;
 pub const MAX_ACCOUNTS: usize = 1 << 23;
 pub const MAX_DATA: usize = 240;
 pub const MAX_RESULT: usize = 56;
+pub const MAX_ASSETS: u32 = 512;
+/// The asset of every account but a purse.
+pub const DOLLARS: u32 = 0;
 const SCRATCH: usize = 0x0600_0000;
 const SCRATCH_SIZE: usize = 32 << 20;
 
@@ -31,15 +34,19 @@ pub struct Call {
     pub from: u32,
     pub allowance: u32,
     pub argument: u64,
-    /// The most cents that the caller lets this call take.
+    /// The most that the caller lets this call take, in units of `asset`.
     pub limit: u64,
     pub height: u64,
     /// Of the call's block, in Unix milliseconds.
     pub time: u64,
+    /// The account that the limit is of.
     pub payer: u32,
     pub asset: u32,
     length: u64,
     data: [u64; MAX_DATA / 8],
+    /// The account that the caller asks to have paid, or else `from`.
+    pub payee: u32,
+    pub payee_asset: u32,
 }
 
 impl Call {
@@ -68,6 +75,7 @@ enum System {
     Balance,
     Holds,
     Emit,
+    AssetOf,
 }
 
 #[inline(always)]
@@ -87,24 +95,49 @@ fn result_of(status: u64) -> Result {
     }
 }
 
-/// Moves money from the caller to the application, within the call's limit.
-pub fn debit(account: u32, cents: u64) -> Result {
-    result_of(system(System::Take, 0, account.into(), cents))
+/// Moves some of an asset from the call's payer to the application, within the call's limit.
+pub fn take(asset: u32, account: u32, units: u64) -> Result {
+    result_of(system(System::Take, asset.into(), account.into(), units))
 }
 
-/// Moves money that the application holds to any account that is open.
+/// Moves some of what the application holds to any account of that asset that is open.
+pub fn pay(asset: u32, account: u32, units: u64) -> Result {
+    result_of(system(System::Pay, asset.into(), account.into(), units))
+}
+
+/// What an account has of an asset, which is 0 unless that is its own.
+pub fn balance_of(asset: u32, account: u32) -> u64 {
+    system(System::Balance, asset.into(), account.into(), 0)
+}
+
+/// What the application has of an asset.
+pub fn holding(asset: u32) -> u64 {
+    system(System::Holds, asset.into(), 0, 0)
+}
+
+/// An account's asset, or MAX_ASSETS if it is not open.
+pub fn asset_of(account: u32) -> u32 {
+    system(System::AssetOf, account.into(), 0, 0) as u32
+}
+
+/// `take` for dollars.
+pub fn debit(account: u32, cents: u64) -> Result {
+    take(DOLLARS, account, cents)
+}
+
+/// `pay` for dollars.
 pub fn credit(account: u32, cents: u64) -> Result {
-    result_of(system(System::Pay, 0, account.into(), cents))
+    pay(DOLLARS, account, cents)
 }
 
 /// The cents that an account has.
 pub fn balance(account: u32) -> u64 {
-    system(System::Balance, 0, account.into(), 0)
+    balance_of(DOLLARS, account)
 }
 
 /// The cents that the application has.
 pub fn holds() -> u64 {
-    system(System::Holds, 0, 0, 0)
+    holding(DOLLARS)
 }
 
 /// Records an event. A call that emits more than four faults.
