@@ -88,7 +88,7 @@ func modelOf(image appfile.Image, room uint64) modelApp {
 	_, _ = binary.Decode(image.Code, binary.LittleEndian, code)
 	code = append(code, make([]appabi.Instruction, (3-len(code)%3)%3)...) // A piece has three.
 	code[len(code)-1] = appabi.Instruction{Op: appabi.Trap}
-	return modelApp{code: code, constants: image.Constants, storage: map[uint64]byte{}, cells: map[modelCell]bool{}, room: room}
+	return modelApp{code: code, constants: image.Constants, storage: map[uint64]byte{}, cells: map[modelCell]bool{}, holdings: map[uint64]uint64{}, room: room}
 }
 
 func unrulyCall(r *rand.Rand, app uint32) (call, appabi.Input) {
@@ -100,7 +100,7 @@ func unrulyCall(r *rand.Rand, app uint32) (call, appabi.Input) {
 		c.words = append(c.words, edgeValue(r))
 	}
 	in := appabi.Input{
-		From: uint32(c.from), Payer: uint32(c.from), Allowance: c.fuel, Argument: c.argument, Limit: c.limit,
+		From: uint32(c.from), Payer: uint32(c.from), Payee: uint32(c.from), Allowance: c.fuel, Argument: c.argument, Limit: c.limit,
 		Height: 7, Time: 1_800_000_000_000, Length: 8 * uint64(len(c.words)),
 	}
 	_, _ = binary.Encode(in.Data[:], binary.LittleEndian, c.words)
@@ -122,7 +122,7 @@ func TestTheKernelDoesAndChargesWhatItsModelDoes(t *testing.T) {
 				models = append(models, modelOf(image, room))
 			}
 			c, in := unrulyCall(r, 1+r.Uint32N(w.deployed))
-			want := runModel(models[c.app-1], balances, in)
+			want := runModel(models[c.app-1], balances, nil, in)
 			models[c.app-1], balances = want.modelApp, want.balances
 			w.mustCallAs(seed, c, want)
 			seen[[2]uint32{uint32(want.status), want.cause}]++
@@ -160,6 +160,9 @@ func (w *world) mustHold(seed uint64, number uint32, want modelApp) {
 		w.Fatalf("seed %d: application %d is %+v, and should have %d cents and %d cells", seed, number, app.Application, want.cents, want.room)
 	}
 	for cell := range want.cells {
+		if cell.level >= holdingLevel {
+			continue
+		}
 		var got [abi.CellSize]byte
 		app.ReadStorage(cell.index*abi.CellSize, got[:])
 		for i, b := range got {

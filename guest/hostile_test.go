@@ -110,7 +110,7 @@ func TestNoImageBreaksAnInvariant(t *testing.T) {
 				}
 			}
 			claim(c.app)
-			sum := apps.Holdings(w)
+			sum := apps.Holdings(w).Cents()
 			for account, was := range wordsOf(balances) {
 				is := machine.Balance(w, uint32(account))
 				if is < was && (account != int(c.from) || was-is > c.limit) || account >= accounts && is > 0 {

@@ -20,6 +20,7 @@ type modelApp struct {
 	storage     map[uint64]byte // the bytes that have been changed
 	cells       map[modelCell]bool
 	room, cents uint64
+	holdings    map[uint64]uint64 // of other assets
 }
 
 // modelCell names 32 bytes of the kernel's memory. Data has the level 0, and the cells above it 1 to 7.
@@ -28,10 +29,11 @@ type modelCell struct {
 	index uint64
 }
 
-const headerLevel, balanceLevel = appabi.Levels + 1, appabi.Levels + 2
+// The cells of holdings have the levels from holdingLevel up.
+const headerLevel, balanceLevel, zeroLevel, holdingLevel = appabi.Levels + 1, appabi.Levels + 2, appabi.Levels + 3, appabi.Levels + 4
 
 func (a modelApp) clone() modelApp {
-	a.storage, a.cells = maps.Clone(a.storage), maps.Clone(a.cells)
+	a.storage, a.cells, a.holdings = maps.Clone(a.storage), maps.Clone(a.cells), maps.Clone(a.holdings)
 	return a
 }
 
@@ -47,6 +49,7 @@ func (a modelApp) storedAt(address uint64) byte {
 type modelRun struct {
 	modelApp
 	balances []uint64
+	purses   map[uint64]uint64 // the asset of each
 	in       appabi.Input
 
 	x                     [32]uint64
@@ -60,8 +63,8 @@ type modelRun struct {
 	events [][4]uint64
 }
 
-func runModel(app modelApp, balances []uint64, in appabi.Input) *modelRun {
-	m := &modelRun{modelApp: app.clone(), balances: slices.Clone(balances), in: in, low: appabi.InputStart, stack: map[uint64]byte{}}
+func runModel(app modelApp, balances []uint64, purses map[uint64]uint64, in appabi.Input) *modelRun {
+	m := &modelRun{modelApp: app.clone(), balances: slices.Clone(balances), purses: purses, in: in, low: appabi.InputStart, stack: map[uint64]byte{}}
 	m.reached.level, m.changed.level, m.x[sp], m.x[a0] = -1, -1, appabi.InputStart, appabi.InputStart
 	input, _ := binary.Append(nil, binary.LittleEndian, in)
 	for i, b := range input {
@@ -216,20 +219,19 @@ func (m *modelRun) access(op, rd uint8, address, value uint64) {
 			memory[address+i] = byte(value >> (8 * i))
 		}
 		if !inStack {
-			m.makeCells()
+			if !m.cells[m.reached] {
+				m.makeCells(m.reached, appabi.Levels)
+			}
 			m.write(m.reached)
 		}
 	}
 }
 
-// makeCells takes the missing ones on the way to the cell that was last reached. Each changes the room, the heap's end and a link.
-func (m *modelRun) makeCells() {
-	if m.cells[m.reached] {
-		return
-	}
+// makeCells takes the missing ones on the way to a cell under so many levels. Each changes the room, the heap's end and a link.
+func (m *modelRun) makeCells(leaf modelCell, levels int) {
 	parent := modelCell{level: headerLevel}
-	for level := appabi.Levels; level >= 0; level-- {
-		cell := modelCell{level, m.reached.index >> (3 * level)}
+	for level := levels; level >= 0; level-- {
+		cell := modelCell{leaf.level + level, leaf.index >> (3 * level)}
 		if m.charge(appabi.LevelFuel); !m.cells[cell] {
 			if m.room == 0 {
 				m.end(abi.NoRoom, 0)
@@ -263,12 +265,20 @@ func (m *modelRun) system(first, second, third uint64) {
 		m.x[a0] = m.moveMoney(number == appabi.SysTake, first, second, third)
 	case appabi.SysBalance:
 		m.charge(appabi.WalkFuel)
-		if m.x[a0] = 0; first == 0 && second < accounts {
+		if m.x[a0] = 0; first == m.purses[second] && second < accounts {
 			m.x[a0] = m.balances[second]
 		}
 	case appabi.SysHolds:
 		if m.x[a0] = 0; first == 0 {
 			m.x[a0] = m.cents
+		} else if first < abi.MaxAssets {
+			m.charge(appabi.WalkFuel)
+			m.x[a0] = m.holdings[first]
+		}
+	case appabi.SysAssetOf:
+		m.charge(appabi.WalkFuel)
+		if m.x[a0] = m.purses[first]; first >= accounts {
+			m.x[a0] = abi.MaxAssets
 		}
 	case appabi.SysEmit:
 		m.charge(appabi.EventFuel)
@@ -281,24 +291,47 @@ func (m *modelRun) system(first, second, third uint64) {
 }
 
 func (m *modelRun) moveMoney(takes bool, asset, account, amount uint64) uint64 {
-	header, balance := modelCell{level: headerLevel}, modelCell{balanceLevel, account / 4}
 	switch {
-	case asset != 0 || account >= accounts || takes && account != uint64(m.in.From):
+	case asset != m.purses[account] || account >= accounts || takes && account != uint64(m.in.Payer):
 		return abi.Invalid
 	case takes && amount > m.in.Limit:
 		return abi.OverLimit
-	case takes && amount > m.balances[account], !takes && amount > m.cents:
+	}
+	holding, held := m.reachHolding(takes, asset)
+	switch balance := (modelCell{balanceLevel, account / 4}); {
+	case takes && amount > m.balances[account], !takes && amount > held:
 		return abi.Overdraft
 	case takes:
 		m.write(balance)
-		m.write(header)
-		m.balances[account], m.cents, m.in.Limit = m.balances[account]-amount, m.cents+amount, m.in.Limit-amount
+		m.write(holding)
+		m.balances[account], held, m.in.Limit = m.balances[account]-amount, held+amount, m.in.Limit-amount
 	default:
-		m.write(header)
+		m.write(holding)
 		m.write(balance)
-		m.balances[account], m.cents = m.balances[account]+amount, m.cents-amount
+		m.balances[account], held = m.balances[account]+amount, held-amount
+	}
+	if asset == appabi.Dollars {
+		m.cents = held
+	} else {
+		m.holdings[asset] = held
 	}
 	return abi.Accepted
+}
+
+// reachHolding returns the cell in which the application holds an asset, and how much. Only a take makes that cell.
+func (m *modelRun) reachHolding(takes bool, asset uint64) (modelCell, uint64) {
+	cell := modelCell{holdingLevel, asset / 4}
+	switch {
+	case asset == appabi.Dollars:
+		return modelCell{level: headerLevel}, m.cents
+	case takes:
+		m.makeCells(cell, appabi.HoldingLevels)
+		return cell, m.holdings[asset]
+	}
+	if m.charge(appabi.WalkFuel); !m.cells[cell] {
+		return modelCell{level: zeroLevel}, 0
+	}
+	return cell, m.holdings[asset]
 }
 
 func (m *modelRun) exit(status, address, length uint64) {

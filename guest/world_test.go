@@ -1,6 +1,7 @@
 package guest_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -89,15 +90,19 @@ func deployment(number uint32, image appfile.Image, room uint64) (messages []cha
 	return append(messages, chain.Message{Kind: abi.Deploy | number<<abi.KindBits, Allowance: abi.BasicAllowance, Amount: room})
 }
 
-// call is a call of the kernel's, from an account that is also its payer.
+// call is a call of the kernel's. Unless it names others, its caller's account is also its payer and its payee.
 type call struct {
 	app, fuel       uint32
 	from            chain.Account
+	payer, payee    chain.Account
 	limit, argument uint64
 	words           []uint64
 }
 
 func (c call) messages() (messages []chain.Message) {
+	if c.payee > 0 {
+		messages = append(messages, chain.Message{Kind: abi.Payee, Allowance: abi.BasicAllowance, To: c.payee})
+	}
 	data, _ := binary.Append(nil, binary.LittleEndian, c.words)
 	for piece := range slices.Chunk(data, abi.DataSize) {
 		chunk := chain.Message{Kind: abi.Data | uint32(len(piece))<<abi.KindBits, Allowance: abi.BasicAllowance}.Chunk()
@@ -105,7 +110,7 @@ func (c call) messages() (messages []chain.Message) {
 		messages = append(messages, chain.ParseMessage(chunk))
 	}
 	return append(messages, chain.Message{
-		Kind: abi.Call | c.app<<abi.KindBits, Allowance: c.fuel, From: c.from, To: c.from, Amount: c.limit, Seed: c.argument,
+		Kind: abi.Call | c.app<<abi.KindBits, Allowance: c.fuel, From: c.from, To: cmp.Or(c.payer, c.from), Amount: c.limit, Seed: c.argument,
 	})
 }
 

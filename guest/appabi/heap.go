@@ -15,7 +15,7 @@ type Application struct {
 	Instructions uint32
 	Constants    uint32 // in bytes
 	Root         Link   // of its storage
-	Holdings     Link   // of what it holds of other assets than dollars
+	Assets       Link   // of what it holds of other assets than dollars
 	Room         uint64 // how many more cells its storage may take
 	Cents        uint64 // that it holds
 }

@@ -139,7 +139,7 @@ func (c *context) holding(asset uint64) *uint64 {
 		return &c.app().Cents
 	}
 	c.charge(appabi.WalkFuel)
-	link := c.app().Holdings
+	link := c.app().Assets
 	for level := appabi.HoldingLevels - 1; level >= 0; level-- {
 		link = *at[appabi.Link](link.Branch(level, asset/appabi.CellHoldings))
 	}
@@ -153,7 +153,7 @@ func (c *context) placeFor(asset uint64) *uint64 {
 	if asset == appabi.Dollars {
 		return &c.app().Cents
 	}
-	link := c.follow(addressOf(&c.app().Holdings))
+	link := c.follow(addressOf(&c.app().Assets))
 	for level := appabi.HoldingLevels - 1; level >= 0; level-- {
 		link = c.follow(link.Branch(level, asset/appabi.CellHoldings))
 	}

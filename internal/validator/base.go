@@ -55,10 +55,15 @@ func (f *follower) search() {
 		return
 	}
 	epoch, root, older := f.base.epoch, f.base.root, maps.Clone(f.states)
+	// No vote rests on this state's money, so its own terms are not worth a wait. If in doubt it counts too little, and raises no false alarm.
+	mayHavePurses := f.constants == nil || f.constants.Kernel()
 	f.searching.Store(true)
 	f.stopSearch = f.spawn(func(ctx context.Context) func() error {
 		defer f.searching.Store(false)
 		found, err := f.findState(ctx, epoch, root, older)
+		if err == nil {
+			found.balances = f.supply.Of(found.State, mayHavePurses)
+		}
 		return func() error {
 			if err == nil && epoch == 0 && root != f.manifest.Start {
 				// A thief has passed it off as the first state. The disk may still be reading found, so a copy is changed.

@@ -27,7 +27,7 @@ type state struct {
 	claim      seatwire.Winner // This is the history that led to it. It is zero if none was made.
 }
 
-// money is what Kestrel owes in a state.
+// money is the cents that Kestrel owes in a state.
 type money struct {
 	balances uint64
 	dues     []uint64 // Each page of its epoch pays so much. A state that was fetched has none, since they are all paid.
@@ -97,7 +97,7 @@ func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.Stat
 		return nil, err
 	}
 	found := newState(assembled)
-	found.basis, found.saved, found.balances = known, true, v.supply.Of(assembled)
+	found.basis, found.saved = known, true
 	if downloaded {
 		v.file(epoch, stateFile).Save(found.records)
 	}

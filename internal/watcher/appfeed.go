@@ -46,6 +46,8 @@ func ownerOf(r *api.FeedRequest) (feedOwner, error) {
 		return feedOwner{key: key}, nil
 	case r.Key != "":
 		return feedOwner{}, errors.New("name a key or an application, and not both")
+	case r.Asset != "":
+		return feedOwner{}, errors.New("an application's feed has no money, and so no asset")
 	}
 	if err := app.UnmarshalText([]byte(r.App)); err != nil {
 		return feedOwner{}, fmt.Errorf("app: %w", err)
@@ -53,13 +55,13 @@ func ownerOf(r *api.FeedRequest) (feedOwner, error) {
 	return feedOwner{key: chain.Key(app), isApp: true}, nil
 }
 
-// accountOf reports false for a key that has no account.
-func (w watcher) accountOf(ctx context.Context, owner feedOwner) (_ chain.Account, exists bool, _ error) {
+// accountOf reports false for a key that has no account of the asset.
+func (w watcher) accountOf(ctx context.Context, owner feedOwner, asset chain.AssetID) (_ chain.Account, exists bool, _ error) {
 	if owner.isApp {
 		number, err := w.numberOf(ctx, chain.AppID(owner.key))
 		return appAccount(number), err == nil, err
 	}
-	holder, err := w.lookUpAccount(ctx, owner.key)
+	holder, err := w.lookUpAccount(ctx, chain.Holder{Key: owner.key, Asset: asset})
 	if err != nil {
 		return 0, false, errBusy()
 	}
@@ -73,7 +75,7 @@ func (w watcher) describeCalls(ctx context.Context, v view, events []*api.Event,
 		if e.AppCall != nil {
 			e.AppCall.Message.Chain = w.chain.String()
 			e.AppCall.App, err = w.idOf(ctx, v, numbers[e])
-		} else if m := e.Move; m.GetKind() == chain.KindCall.String() && m.App != "" && e.Verdict.GetAccepted() {
+		} else if m := e.Move; m.PlainKind() == chain.KindCall.String() && m.App != "" && e.Verdict.GetAccepted() {
 			e.AppCall = &api.AppCall{App: m.App, Message: m.Message}
 		}
 		if err == nil && e.AppCall != nil && e.Kind != api.EventKind_EVENT_KIND_ADJUSTMENT {

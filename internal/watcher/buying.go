@@ -56,6 +56,9 @@ func (p *process) Quote(ctx context.Context, r *api.QuoteRequest) (*api.QuoteRes
 	if why := v.whyNotBuying(); why != nil {
 		return &api.QuoteResponse{Height: v.height, Why: notBuying(why)}, nil
 	}
+	if v.balances.assetOf(chain.Account(r.Seller)) != 0 {
+		return &api.QuoteResponse{Height: v.height, Why: "It buys only withdrawals of dollars, and that account is a purse of another asset."}, nil
+	}
 	seller := v.holding(chain.Account(r.Seller))
 	answer := &api.QuoteResponse{Height: seller.Height, Overdraft: r.Amount > seller.Balance}
 	if answer.Overdraft {

@@ -103,7 +103,7 @@ func (w *world) expiryOfAQuote(known claims) uint64 {
 	p := &process{genesis: w.genesis, secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), policy: market.Policy{Life: market.QuoteLife(c)}}
 	p.view.Set(view{
 		heard: time.Now(), doubt: known.doubt(height, c.Bounds().StallTicks), claims: games{known},
-		kestrel: kestrel{height: height, balances: balancesIn(w.start)}, Funds: market.Funds{Balance: 1000},
+		kestrel: kestrel{height: height, balances: balancesIn(w.start, false)}, Funds: market.Funds{Balance: 1000},
 	})
 	impatient, cancel := context.WithCancel(w.Context())
 	cancel()

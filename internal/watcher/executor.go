@@ -46,7 +46,7 @@ type executor struct {
 
 // newExecutor starts after an epoch that is confirmed and paid, given any terms that were in force once the next had opened.
 func newExecutor(ctx context.Context, rulebook *terms.Cache, inForce chain.Enactment, base epoch) (*executor, error) {
-	e := &executor{rulebook: rulebook, kestrel: kestrel{inForce: inForce, confirmed: base, balances: balancesIn(base.end)}}
+	e := &executor{rulebook: rulebook, kestrel: kestrel{inForce: inForce, confirmed: base}}
 	for older := true; older; {
 		t, err := rulebook.Named(ctx, inForce.Terms)
 		if err != nil {
@@ -64,7 +64,11 @@ func (e *executor) beginAfter(ctx context.Context, last epoch) error {
 	}
 	e.open, e.closing = epoch{number: last.number + 1, terms: t.Terms, traced: !isPlain(t.Terms), continuous: t.Constants.Continuous()}, false
 	e.traced = e.traced || tracedFromStart(t.Terms)
-	e.live, err = machine.NewLive(last.end.Installed(t.Install), t.Program, t.Constants.TraceBits)
+	start := last.end.Installed(t.Install)
+	if e.balances.tiles == nil || e.balances.kernel != e.open.hasKernel() {
+		e.balances = balancesIn(start, e.open.hasKernel())
+	}
+	e.live, err = machine.NewLive(start, t.Program, t.Constants.TraceBits)
 	if err == nil && len(t.Install) > 0 {
 		e.scratch = nil // An installation may clear tiles that the guest never touches.
 		e.copyScratch()
@@ -89,10 +93,11 @@ func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
 	}
 	e.copyScratch()
 	e.balances, e.open.stopped = e.balances.after(e.live), e.live.Ended()
+	withdrawn := audit.Accepted(e.live, e.open.stamp, firstWithdrawal, e.open.withdrawals, e.balances.assetOf)
 	if e.copyApplications(); e.open.hasKernel() {
-		e.checkSum(held, first, firstWithdrawal)
+		e.checkSums(first, held, withdrawn)
 	}
-	e.open.unpaid = add(e.open.unpaid, add(e.open.refunds-refunds, audit.Accepted(e.live, e.open.stamp, firstWithdrawal, e.open.withdrawals)))
+	e.open.unpaid = e.open.unpaid.Plus(audit.Sums{e.open.refunds - refunds}, withdrawn)
 	return nil
 }
 
@@ -109,14 +114,14 @@ func (e *executor) executeAll(ctx context.Context, messages []chain.Hash) error 
 }
 
 // readRecords sums up the deposits that their records tell the ledger to refund, and notes each record that no longer agrees with its verdict.
-func (e *epoch) readRecords(m machine.Memory) (refunds uint64) {
+func (e *epoch) readRecords(m machine.Memory, assets audit.Assets) (refunds audit.Sums) {
 	for n, d := range e.deposits {
 		accepted := machine.DepositStatus(m, e.stamp, uint32(n)) == abi.Accepted
 		if !accepted {
-			refunds += d.amount
+			refunds.Add(assets(d.to), d.amount)
 		}
 		if verdict := e.verdicts[d.message]; accepted != (verdict == abi.Accepted || verdict == api.StatusLost+abi.Unanswered) {
-			e.mishandle(d, "was answered, and its record was changed afterwards")
+			e.mishandle(d.message, assets(d.to), d.amount, "was answered, and its record was changed afterwards")
 		}
 	}
 	return refunds
@@ -134,7 +139,7 @@ func (e *executor) endEpoch(ctx context.Context, closedAt uint64, inbox chain.Ha
 	e.copyScratch()
 	// A faulty guest may have changed a balance or a record after its last message.
 	e.balances, e.open.closedAt, e.open.inbox = e.balances.after(e.live), closedAt, inbox
-	e.open.unpaid = add(e.open.readRecords(e.live), audit.Accepted(e.live, e.open.stamp, 0, e.open.withdrawals))
+	e.open.unpaid = e.open.readRecords(e.live, e.balances.assetOf).Plus(audit.Accepted(e.live, e.open.stamp, 0, e.open.withdrawals, e.balances.assetOf))
 	e.open.end = e.live.End()
 	e.pending = append(e.pending, e.open)
 	return e.beginAfter(ctx, e.open)
@@ -146,7 +151,7 @@ type unrecorded struct {
 	messages []chain.Hash
 	closedAt uint64
 	end      chain.StateRoot // It may be zero unless the epoch is confirmed.
-	paidOut  uint64          // The escrow has paid so much for it, if it is still being paid.
+	paidOut  []payment       // The escrows have paid these for it, if it is still being paid.
 }
 
 // progressOf fills in an outcome's progress from its standing, if it has none.
@@ -183,7 +188,7 @@ func (e *executor) join(ctx context.Context, b *chain.Block, closed []unrecorded
 			e.reach(b)
 			return nil
 		}
-		e.confirmed.unpaid = less(e.confirmed.unpaid, u.paidOut)
+		e.confirmed.unpaid = e.confirmed.unpaid.Less(e.sumUp(u.paidOut))
 		e.dropPaid(progress.Paid)
 	}
 	e.open.seenBy = idOf(b)
@@ -215,8 +220,8 @@ func (e *executor) follow(ctx context.Context, b *chain.Block) error {
 		}
 	}
 	e.unpaid = slices.Clone(e.unpaid)
-	for number, sum := range paidOut(out) {
-		e.pay(number, sum)
+	for number, payments := range paidOut(out) {
+		e.pay(number, e.sumUp(payments))
 	}
 	e.closing, e.inForce = out.Closed != nil, out.Amended.InForce
 	e.reach(b)
@@ -250,28 +255,42 @@ func (e *executor) confirm(end chain.StateRoot) {
 	}
 }
 
-// paidOut sums up by epoch what a block has paid, or has turned into debts.
-func paidOut(out *chain.Outcome) map[uint64]uint64 {
-	sums := map[uint64]uint64{}
+// payment is money that has left an escrow, in its payee's asset.
+type payment struct {
+	payee  chain.Account
+	amount uint64
+}
+
+// paidOut lists by epoch what a block has paid, or has turned into debts.
+func paidOut(out *chain.Outcome) map[uint64][]payment {
+	payments := map[uint64][]payment{}
 	for _, p := range out.Payouts {
 		if p.Paid() || p.Status == chain.Owed {
-			sums[p.Epoch] = add(sums[p.Epoch], p.Amount)
+			payments[p.Epoch] = append(payments[p.Epoch], payment{p.Payee, p.Amount})
 		}
 	}
 	for _, r := range out.Refunds {
-		sums[r.Epoch] += r.Amount
+		payments[r.Epoch] = append(payments[r.Epoch], payment{r.Payee, r.Amount})
+	}
+	return payments
+}
+
+// sumUp needs the payments' epoch to have been executed, since that may have opened their purses.
+func (e *executor) sumUp(payments []payment) (sums audit.Sums) {
+	for _, p := range payments {
+		sums.Add(e.balances.assetOf(p.payee), p.amount)
 	}
 	return sums
 }
 
 // pay notes that the escrow has paid some of what a confirmed epoch owes. No copy may share the list of unpaid epochs.
-func (e *executor) pay(number, amount uint64) {
+func (e *executor) pay(number uint64, paid audit.Sums) {
 	paying := &e.confirmed
 	if i := slices.IndexFunc(e.unpaid, func(u epoch) bool { return u.number == number }); i >= 0 {
 		paying = &e.unpaid[i]
 	}
 	if paying.number == number { // A refund that was a debt can be of a much older epoch.
-		paying.unpaid = less(paying.unpaid, amount)
+		paying.unpaid = paying.unpaid.Less(paid)
 	}
 }
 
@@ -279,7 +298,7 @@ func (e *executor) pay(number, amount uint64) {
 func (e *executor) dropPaid(paid uint64) {
 	e.unpaid = slices.DeleteFunc(slices.Clone(e.unpaid), func(u epoch) bool { return u.number <= paid })
 	if e.confirmed.number <= paid {
-		e.confirmed.unpaid = 0
+		e.confirmed.unpaid = nil
 	}
 }
 
@@ -291,10 +310,12 @@ func (e *executor) reach(b *chain.Block) {
 	if e.alarm != nil {
 		return
 	}
-	e.owed = add(e.held(), b.Outcome.Debts.Sum)
+	owed := e.held()
 	for _, owing := range e.epochs() {
-		e.owed = add(e.owed, owing.unpaid)
+		owed = owed.Plus(owing.unpaid)
 	}
+	e.noteBooks(b.Outcome.Books)
+	e.owed, e.shortAssets = add(owed.Cents(), b.Outcome.Debts.Sum), e.uncoveredAssets(owed)
 }
 
 // finish ends the epoch, if the last block closed it. That can take seconds, so

@@ -103,7 +103,7 @@ func (w *world) executor(at *chain.Block, state *machine.State) *executor {
 		said, _ := w.ledger.Epoch(n)
 		u := unrecorded{inbox: chain.Inbox{Epoch: n}, messages: inboxes[n], end: said.End}
 		for _, b := range w.blocks[:at.Height] {
-			u.paidOut += paidOut(&b.Outcome)[n]
+			u.paidOut = append(u.paidOut, paidOut(&b.Outcome)[n]...)
 		}
 		closed = append(closed, u)
 	}

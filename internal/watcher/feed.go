@@ -69,7 +69,7 @@ func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedR
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	feed, err := w.fetchFeed(ctx, &api.FeedRequest{Key: owner.key.String(), Limit: r.Limit, Cursor: r.Cursor, NewestFirst: r.NewestFirst})
+	feed, err := w.fetchFeed(ctx, &api.FeedRequest{Key: owner.key.String(), Limit: r.Limit, Cursor: r.Cursor, NewestFirst: r.NewestFirst, Asset: r.Asset})
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedR
 	if !current {
 		return nil, connect.NewError(connect.CodeUnavailable, errCatchingUp)
 	}
-	account, exists, err := w.accountOf(ctx, owner)
+	account, exists, err := w.accountOf(ctx, owner, feed.Asset.Chain().ID)
 	if err != nil {
 		return nil, err
 	} else if !exists {

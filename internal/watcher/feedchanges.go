@@ -54,7 +54,7 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 	}
 	done, numbers := 0, map[*api.Event]uint16{}
 	for n := range w.epochsToRead(ctx, v, account, feed.Events, first, last, direction) {
-		changes, err := w.changesIn(ctx, v, n, account)
+		changes, err := w.feedChangesIn(ctx, v, n, account, feed.Asset != nil)
 		// People read newest first, and are better served by a gap.
 		if blocked := err != nil && !r.NewestFirst; blocked && n == first {
 			return err
@@ -67,7 +67,7 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 			feed.Cursor, feed.More = fmt.Sprint(boundary), true
 			break
 		}
-		feed.Events, done = withChanges(feed.Events, n, changes, after, before, direction, numbers), done+1
+		feed.Events, done = withChanges(feed, n, changes, after, before, direction, numbers), done+1
 	}
 	slices.SortFunc(feed.Events, func(a, b *api.Event) int { return direction * a.Position().Compare(b.Position()) })
 	if limit := int(min(cmp.Or(r.Limit, feedEvents), feedEvents)); len(feed.Events) > limit {
@@ -78,8 +78,8 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 
 // withChanges corrects the events of an epoch's messages, and adds an adjustment for each other change between two positions.
 // It adds one more than an answer can hold, at most, from the end that the direction starts at. It notes in apps which application made each.
-func withChanges(events []*api.Event, epoch uint64, changes []change, after, before api.Position, direction int, apps map[*api.Event]uint16) []*api.Event {
-	messages := map[uint32]*api.Event{}
+func withChanges(feed *api.FeedResponse, epoch uint64, changes []change, after, before api.Position, direction int, apps map[*api.Event]uint16) []*api.Event {
+	events, messages := feed.Events, map[uint32]*api.Event{}
 	for _, e := range events {
 		if m := e.GetMove().GetMessage(); m.GetEpoch() == epoch && !e.Settles() {
 			messages[m.Number+1] = e
@@ -93,12 +93,14 @@ func withChanges(events []*api.Event, epoch uint64, changes []change, after, bef
 		at := api.Position{Height: c.height, Index: firstAdjustment + uint64(c.turn)}
 		switch e := messages[c.turn]; {
 		case c.named && e != nil && e.Kind == api.EventKind_EVENT_KIND_DEPOSIT:
-			e.Received, e.Sent = c.Gain, e.Sent+c.Loss // Its sender's ledger balance paid for it.
+			e.SetReceived(c.Gain)
+			e.SetSent(e.SentValue().Units + c.Loss) // Its sender's ledger balance paid for it.
 		case c.named && e != nil:
-			e.Received, e.Sent = c.Gain, c.Loss
+			e.SetReceived(c.Gain)
+			e.SetSent(c.Loss)
 		case !c.named && room > 0 && after.Compare(at) < 0 && at.Compare(before) < 0:
 			room--
-			added := c.event(epoch, at)
+			added := c.event(epoch, at, feed.Asset)
 			events, apps[added] = append(events, added), c.app
 		}
 	}
@@ -106,17 +108,32 @@ func withChanges(events []*api.Event, epoch uint64, changes []change, after, bef
 }
 
 // event is the adjustment or the emission that stands for a change.
-func (c change) event(epoch uint64, at api.Position) *api.Event {
-	e := &api.Event{Cursor: at.Cursor(), At: &api.Moment{Height: c.height, Time: timestamppb.New(time.UnixMilli(c.time))}}
+func (c change) event(epoch uint64, at api.Position, asset *api.Denomination) *api.Event {
+	e := &api.Event{Asset: asset, Cursor: at.Cursor(), At: &api.Moment{Height: c.height, Time: timestamppb.New(time.UnixMilli(c.time))}}
 	if c.app > 0 {
 		e.AppCall = &api.AppCall{Message: &api.MessageID{Epoch: epoch, Number: c.turn - 1}}
 	}
 	if isAppAccount(c.account) {
 		e.Kind, e.AppCall.Caller = api.EventKind_EVENT_KIND_EMISSION, new(uint32(c.Gain))
 	} else {
-		e.Kind, e.Received, e.Sent = api.EventKind_EVENT_KIND_ADJUSTMENT, c.Gain, c.Loss
+		e.Kind = api.EventKind_EVENT_KIND_ADJUSTMENT
+		e.SetReceived(c.Gain)
+		e.SetSent(c.Loss)
 	}
 	return e
+}
+
+// feedChangesIn is changesIn for a feed. The kernel changes no account before it is opened. An earlier guest
+// could pay dollars to any index, and those must not be listed for the purse that is later opened there.
+func (w watcher) feedChangesIn(ctx context.Context, v view, number uint64, account chain.Account, purse bool) ([]change, error) {
+	if purse {
+		if t, err := w.rulebook().Of(ctx, v.inForce, number); err != nil {
+			return nil, errBusy()
+		} else if !t.Constants.Kernel() {
+			return nil, nil
+		}
+	}
+	return w.changesIn(ctx, v, number, account)
 }
 
 // changesIn returns a list of its own. It fails with "unavailable" if it does not know yet, and with "data_loss" if it never will.
@@ -239,12 +256,12 @@ func (w watcher) epochAt(ctx context.Context, v view, oldest, height uint64) (ep
 	return oldest + uint64(older), err
 }
 
-// lookUpAccount asks the ledger for a key's account, which is nil if it has none.
-func (w watcher) lookUpAccount(ctx context.Context, key chain.Key) (account *api.Account, err error) {
+// lookUpAccount asks the ledger for an account, which is nil if there is none.
+func (w watcher) lookUpAccount(ctx context.Context, holder chain.Holder) (account *api.Account, err error) {
 	err = daemon.Aside(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, feedPatience)
 		defer cancel()
-		answer, err := w.feeds.Account(ctx, key)
+		answer, err := w.feeds.Purse(ctx, holder.Key, holder.Asset)
 		account = answer.GetAccount()
 		return err
 	})

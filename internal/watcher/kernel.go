@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/apps"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -21,10 +20,13 @@ import (
 // applications is what a view knows of the kernel's. It is zero under any other guest.
 type applications struct {
 	memory   *machine.Frozen
-	holdings uint64 // the sum of the cents that they hold
+	holdings audit.Sums // what they hold together
 }
 
 func (e epoch) hasKernel() bool { return e.terms != nil && e.terms.Constants.Kernel() }
+
+// mayHavePurses is also true of an epoch that was not executed, whose terms are not known.
+func (e epoch) mayHavePurses() bool { return e.terms == nil || e.hasKernel() }
 
 // tracedFromStart reports whether calls may move money under some terms, whatever the state. Under the kernel they
 // can once an application is deployed. Until then its feeds are as cheap as those of the built-in guest.
@@ -65,29 +67,32 @@ func (e *executor) executeKernel(ctx context.Context, messages []chain.Hash) err
 }
 
 // held is all the money in Kestrel.
-func (k kestrel) held() uint64 { return add(k.balances.sum(), k.applications.holdings) }
+func (k kestrel) held() audit.Sums { return k.balances.sums().Plus(k.applications.holdings) }
 
-// checkSum follows some of the open epoch's messages, from the first'th on, given what Kestrel held before them.
-// Only accepted deposits and withdrawals may have changed that.
-func (e *executor) checkSum(before uint64, first, firstWithdrawal uint32) {
-	var deposited uint64
+// checkSums follows some of the open epoch's messages, from the first'th on, given what Kestrel held before them and what they withdrew.
+// Only accepted deposits and withdrawals may have changed that, each in its own asset.
+func (e *executor) checkSums(first uint32, before, withdrawn audit.Sums) {
+	var deposited audit.Sums
 	for _, d := range slices.Backward(e.open.deposits) {
 		if d.message < first {
 			break
 		}
 		if e.open.verdicts[d.message] == abi.Accepted {
-			deposited = add(deposited, d.amount)
+			deposited.Add(e.balances.assetOf(d.to), d.amount)
 		}
 	}
-	withdrawn := audit.Accepted(e.live, e.open.stamp, firstWithdrawal, e.open.withdrawals)
-	switch d := tracer.Between(add(before, deposited), add(e.held(), withdrawn)); {
-	case d.Gain > 0:
-		e.open.mishandle(deposit{first, d.Gain}, e.unexplained("made"))
-	case d.Loss > 0:
-		e.open.mishandle(deposit{first, d.Loss}, e.unexplained("lost"))
+	held := e.held()
+	in, out := before.Plus(deposited), held.Plus(withdrawn)
+	for asset := range chain.AssetNumber(max(len(in), len(out))) {
+		switch d := tracer.Between(in.Of(asset), out.Of(asset)); {
+		case d.Gain > 0:
+			e.open.mishandle(first, asset, d.Gain, e.unexplained("made", sumOf(asset, held.Of(asset))))
+		case d.Loss > 0:
+			e.open.mishandle(first, asset, d.Loss, e.unexplained("lost", sumOf(asset, held.Of(asset))))
+		}
 	}
 }
 
-func (e *executor) unexplained(verb string) string {
-	return fmt.Sprintf("or another up to message %d, %s that much, and Kestrel now holds %s", e.live.Messages()-1, verb, phrase.Dollars(e.held()))
+func (e *executor) unexplained(verb, held string) string {
+	return fmt.Sprintf("or another up to message %d, %s that much, and Kestrel now holds %s", e.live.Messages()-1, verb, held)
 }

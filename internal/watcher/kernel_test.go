@@ -99,8 +99,8 @@ func TestAWatcherSaysWhatEachCallDidAndRaisesNoAlarm(t *testing.T) {
 	// One that starts now executes the same messages in other batches.
 	for _, e := range []*executor{e, w.executor(w.block(alice), w.start)} {
 		alarm := errors.Join(e.shortfall(), e.anyUnconfirmed(epoch.stop), e.anyUnconfirmed(epoch.depositAlarm))
-		if alarm != nil || e.owed != e.escrow || e.applications.holdings != 10 || e.holding(0).Balance != 0 || !e.traced {
-			t.Errorf("it owes %d of %d, applications hold %d, alice %d, and the alarm is %v", e.owed, e.escrow, e.applications.holdings, e.holding(0).Balance, alarm)
+		if alarm != nil || e.owed != e.escrow || e.applications.holdings.Cents() != 10 || e.holding(0).Balance != 0 || !e.traced {
+			t.Errorf("it owes %d of %d, applications hold %d, alice %d, and the alarm is %v", e.owed, e.escrow, e.applications.holdings.Cents(), e.holding(0).Balance, alarm)
 		}
 	}
 }
@@ -112,7 +112,7 @@ func TestAnOrdinaryCallIsTriedWhileLongTrialsQueue(t *testing.T) { // bug 3123
 	try := func(id chain.AppID) (apps.Trial, error) {
 		known, _ := w.ledger.Application(id)
 		d := deployed{view: view{kestrel: e.kestrel}, number: known.Number}
-		return d.try(t.Context(), chain.Call{App: id, Allowance: 1 << 20, Limit: 30}, 0, 2)
+		return d.try(t.Context(), chain.Call{App: id, Allowance: 1 << 20, Limit: 30}, setting{accounts: 2})
 	}
 	if trial, err := try(loop); err != nil || trial.Status != abi.OutOfFuel || trial.Fuel < 1<<20 {
 		t.Errorf("the loop gives %+v, %v", trial, err)
@@ -142,7 +142,7 @@ func TestAWatcherNoticesEveryCentThatAKernelMakesOrLoses(t *testing.T) {
 		app := w.deploy(e, forwarder())
 		w.must(w.feed(e, w.block(alice, chain.Transfer{To: bob, Amount: 5}, chain.Call{App: app, Allowance: 10_000, Limit: 30})))
 		alarm := e.anyUnconfirmed(epoch.depositAlarm)
-		for verb, is := range map[string]bool{"made": e.held() > 100, "lost": e.held() < 100} {
+		for verb, is := range map[string]bool{"made": e.held().Cents() > 100, "lost": e.held().Cents() < 100} {
 			if is && alarm == nil {
 				t.Errorf("the kernel that differs at %#x has %s money unnoticed", at, verb)
 			} else if is && strings.Contains(alarm.Error(), verb) {

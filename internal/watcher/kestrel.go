@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/watcher/market"
 	"github.com/kestrel-bridge/kestrel/internal/watcher/tracer"
@@ -32,8 +33,11 @@ type kestrel struct {
 	traced       bool // Calls may have moved money, in some epoch so far.
 	closing      bool // The block closed the open epoch, whose end has yet to be executed.
 
-	// owed is the balances, what applications hold, and the withdrawals and refunds that are due and not yet paid.
+	// owed is the cents in the balances, what applications hold, and the withdrawals and refunds that are due and not yet paid.
 	owed, escrow uint64
+
+	books       map[chain.AssetNumber]chain.Books // These are of the other assets, as far as its blocks have told of them.
+	shortAssets map[chain.AssetNumber]uint64      // See uncoveredAssets.
 }
 
 // epoch is what executing an epoch has led to so far.
@@ -48,8 +52,8 @@ type epoch struct {
 	withdrawals uint32
 	deposits    []deposit      // These are those that have records.
 	purchases   []chain.Sale   // These are what a provider has bought in it.
-	refunds     uint64         // This is the sum of those that are not accepted.
-	unpaid      uint64         // This is the sum of the accepted withdrawals and the refunds, less those paid.
+	refunds     uint64         // This is the sum of the deposits that a raw guest has not accepted.
+	unpaid      audit.Sums     // This is the sum of the accepted withdrawals and the refunds, less those paid.
 	end         *machine.State // It is nil while the epoch is open.
 
 	// The rest is for a guest other than the built-in one; see changes.go.
@@ -65,17 +69,18 @@ type epoch struct {
 	dropsResults  bool
 }
 
-// deposit has a message's place in the inbox, and its amount.
+// deposit has a message's place in the inbox, its amount, and the account whose asset that is of.
 type deposit struct {
 	message uint32
 	amount  uint64
+	to      chain.Account
 }
 
 func (e *epoch) count(number uint32, m chain.Message) {
 	if m.Type() == abi.Withdraw {
 		e.stamp, e.withdrawals = m.Seed, e.withdrawals+1
 	} else if m.Refundable() {
-		e.stamp, e.deposits = m.Seed, append(e.deposits, deposit{number, m.Amount})
+		e.stamp, e.deposits = m.Seed, append(e.deposits, deposit{number, m.Amount, m.To})
 	}
 }
 

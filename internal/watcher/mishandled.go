@@ -39,16 +39,20 @@ var errMishandled = errors.New("Kestrel's program has mishandled money") //nolin
 
 // mishandling is a deposit that was neither credited nor refunded, or was both, or a debit for which nobody was paid.
 type mishandling struct {
-	deposit
-	what string
+	message uint32
+	asset   chain.AssetNumber
+	amount  uint64
+	what    string
 }
 
 func (m mishandling) String() string {
-	return fmt.Sprintf("message %d, of %s, %s", m.message, phrase.Dollars(m.amount), m.what)
+	return fmt.Sprintf("message %d, of %s, %s", m.message, sumOf(m.asset, m.amount), m.what)
 }
 
-func (e *epoch) mishandle(d deposit, what string) {
-	e.mishandled, e.mishandledSum = append(e.mishandled, mishandling{d, what}), add(e.mishandledSum, d.amount)
+func (e *epoch) mishandle(message uint32, asset chain.AssetNumber, amount uint64, what string) {
+	if e.mishandled = append(e.mishandled, mishandling{message, asset, amount, what}); asset == 0 {
+		e.mishandledSum = add(e.mishandledSum, amount)
+	}
 }
 
 // mishandledLine sums up an epoch that has mishandled deposits. The text before its colon names the epoch.

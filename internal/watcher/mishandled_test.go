@@ -18,7 +18,7 @@ func TestTheAlarmsFilesStopGrowing(t *testing.T) {
 	p := &process{alarmPath: path, log: slog.New(slog.DiscardHandler)}
 	p.mishandled.queued = true // The test writes the files itself.
 	for number := range uint64(5000) {
-		p.noteMishandled(epoch{number: number + 1, mishandled: []mishandling{{deposit{0, 1}, "was lost"}}})
+		p.noteMishandled(epoch{number: number + 1, mishandled: []mishandling{{amount: 1, what: "was lost"}}})
 	}
 	p.writeDepositAlarms()
 	next := &process{alarmPath: path}

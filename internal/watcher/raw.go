@@ -33,7 +33,7 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 			Message: m, Live: e.live, Trace: t, Deposits: uint32(len(e.open.deposits)), Withdrawals: e.open.withdrawals, Fee: e.guestFee,
 		}.Judge()
 		if found.Mishandled != "" {
-			e.open.mishandle(deposit{e.live.Messages() - 1, found.Amount}, found.Mishandled)
+			e.open.mishandle(e.live.Messages()-1, e.balances.assetOf(m.To), found.Amount, found.Mishandled)
 		}
 		e.open.refunds += found.Refund
 		e.open.count(e.live.Messages()-1, m)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -162,6 +163,7 @@ type ends struct {
 	inboxes *lru.Cache[uint64, chain.Hash]
 	times   *lru.Cache[uint64, int64]  // These are of blocks, by their heights.
 	apps    *lru.Cache[uint64, string] // These are ids, by the applications' numbers.
+	assets  atomic.Pointer[listedAssets]
 }
 
 func newEnds() *ends {
@@ -172,7 +174,7 @@ func newEnds() *ends {
 	inboxes, _ := lru.New[uint64, chain.Hash](size)
 	times, _ := lru.New[uint64, int64](size)
 	apps, _ := lru.New[uint64, string](size)
-	return &ends{roots, closes, floors, inboxes, times, apps}
+	return &ends{roots: roots, closes: closes, floors: floors, inboxes: inboxes, times: times, apps: apps}
 }
 
 // noteInbox takes what the ledger has said of a closed epoch.

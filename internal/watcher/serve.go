@@ -92,6 +92,7 @@ func (p *process) scrape(s *scrape.Readings) {
 	s.Gauge("watcher_trusted_silent_ticks", "On a continuous chain, the most ticks for which all the seats that it trusts may have been absent.", float64(v.silence.after(v.height)))
 	s.Flag("watcher_false_confirmed", "1 once the ledger has confirmed a false claim.", errors.Is(v.unready, errFalseConfirmed))
 	s.Gauge("watcher_uncovered_cents", "How much more Kestrel owes, in balances and unpaid withdrawals, than the escrow holds.", float64(v.uncovered()))
+	s.Gauge("watcher_uncovered_assets", "How many other assets than dollars Kestrel owes more of than their escrows hold.", float64(len(v.shortAssets)))
 	s.Flag("watcher_guest_stopped", "1 if the guest stopped early in an epoch that is not yet confirmed.", v.anyUnconfirmed(epoch.stop) != nil)
 	s.Flag("watcher_too_old", "1 if the terms that are announced need a later release.", p.tooOld.Load())
 	s.Flag("watcher_deposit_mishandled", "1 once a deposit has been neither credited nor refunded, or both, or a debit has paid nobody.", p.mishandled.alarm() != nil)

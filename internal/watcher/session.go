@@ -27,13 +27,14 @@ type session struct {
 	ends         *ends        // See view.
 	trail        trail
 
-	from      uint64 // It took the state after this epoch on the ledger's word.
-	missed    uint64 // The epochs up to this one were confirmed before it began.
-	head      uint64
-	looked    time.Time // This is when look last returned.
-	why       error     // This is why a provider is not buying, as it was last logged.
-	uncovered bool      // It has been logged that the escrow does not cover Kestrel.
-	stopped   uint64    // It has been logged that the guest stopped in this epoch.
+	from        uint64 // It took the state after this epoch on the ledger's word.
+	missed      uint64 // The epochs up to this one were confirmed before it began.
+	head        uint64
+	looked      time.Time // This is when look last returned.
+	why         error     // This is why a provider is not buying, as it was last logged.
+	uncovered   bool      // It has been logged that the escrow does not cover Kestrel.
+	shortAssets int       // It has been logged that so many other assets are not covered.
+	stopped     uint64    // It has been logged that the guest stopped in this epoch.
 }
 
 // session returns only when it cannot go on.
@@ -207,7 +208,10 @@ func (s *session) note(v view) {
 	if err := v.shortfall(); err != nil && !s.uncovered {
 		s.log.Error("ALARM: the escrow does not cover Kestrel", "height", v.height, "error", err)
 	}
-	s.uncovered = v.uncovered() > 0
+	if len(v.shortAssets) > s.shortAssets {
+		s.log.Error("ALARM: an asset's escrow does not cover Kestrel", "height", v.height, "alarms", v.assetAlarms())
+	}
+	s.uncovered, s.shortAssets = v.uncovered() > 0, len(v.shortAssets)
 	if err := v.open.stop(); err != nil && s.stopped != v.open.number {
 		s.stopped = v.open.number
 		s.log.Error("ALARM: the guest has stopped", "height", v.height, "error", err)

@@ -160,27 +160,27 @@ func (p *process) lookUpClosed(ctx context.Context, b *chain.Block, number uint6
 	return u, nil
 }
 
-// paidSoFar sums up what the escrow has paid for an epoch, from the block that confirmed it up to a last one.
-func (p *process) paidSoFar(ctx context.Context, number, confirmedAt uint64, last *chain.Block) (sum uint64, _ error) {
+// paidSoFar lists what the escrow has paid for an epoch, from the block that confirmed it up to a last one.
+func (p *process) paidSoFar(ctx context.Context, number, confirmedAt uint64, last *chain.Block) (paid []payment, _ error) {
 	if confirmedAt == 0 || confirmedAt > last.Height {
-		return 0, errRestored
+		return nil, errRestored
 	}
 	var parent chain.Hash
 	for b, err := range p.ledger.Follow(ctx, confirmedAt, client.GameOnly()) {
 		if err != nil {
-			return 0, fmt.Errorf("reading the payouts of epoch %d: %w", number, err)
+			return nil, fmt.Errorf("reading the payouts of epoch %d: %w", number, err)
 		}
 		if b.Results != b.Outcome.Digest() || b.Height > confirmedAt && b.Parent != parent {
-			return 0, errFalseBlocks
+			return nil, errFalseBlocks
 		}
-		if sum, parent = sum+paidOut(&b.Outcome)[number], b.Hash(); b.Height >= last.Height {
+		if paid, parent = append(paid, paidOut(&b.Outcome)[number]...), b.Hash(); b.Height >= last.Height {
 			break
 		}
 	}
 	if parent != last.Hash() {
-		return 0, errRestored
+		return nil, errRestored
 	}
-	return sum, nil
+	return paid, nil
 }
 
 // placeChanges reads an epoch's blocks up to the last that was joined, if a feed needs them. An inbox does not say which block brought a message.

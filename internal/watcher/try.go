@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -88,6 +89,13 @@ func (w watcher) readStorage(ctx context.Context, r *api.ReadRequest) (*api.Read
 	}
 	answer := &api.ReadResponse{Data: make([]byte, r.Length), Height: d.height, Holds: d.Cents, FreeCells: d.Room}
 	d.ReadStorage(uint64(r.Offset), answer.Data)
+	for asset, units := range d.Holdings {
+		if denomination, err := w.denomination(ctx, d.view, asset); err != nil {
+			return nil, err
+		} else if denomination != nil {
+			answer.Holdings = append(answer.Holdings, &api.Holding{Asset: denomination, Units: units})
+		}
+	}
 	return answer, nil
 }
 
@@ -106,7 +114,12 @@ func (w watcher) Try(ctx context.Context, r *api.TryRequest) (*api.TryResponse, 
 	if err != nil {
 		return nil, err
 	}
-	call := chain.Call{App: d.id, Allowance: r.Allowance, Argument: r.Argument, Limit: r.Limit, Data: string(r.Data)}
+	call := chain.Call{App: d.id, Allowance: r.Allowance, Argument: r.Argument, Data: string(r.Data)}
+	daemon.Dear(ctx)
+	s, err := w.settingOf(ctx, d.view, r, &call)
+	if err != nil {
+		return nil, err
+	}
 	most := d.open.terms.Constants.BlockSteps
 	if r.Allowance == 0 {
 		call.Allowance = uint32(most)
@@ -114,24 +127,29 @@ func (w watcher) Try(ctx context.Context, r *api.TryRequest) (*api.TryResponse, 
 	if least := call.LeastAllowance(); uint64(call.Allowance) < least || uint64(call.Allowance) > most {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("this call's allowance must be from %d to %d", least, most))
 	}
-	daemon.Dear(ctx)
-	status, err := askAside(ctx, w.feeds.Status)
-	if err != nil {
-		return nil, errBusy()
-	}
-	trial, err := d.try(ctx, call, chain.Account(r.From), int(status.Accounts))
+	trial, err := d.try(ctx, call, s)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot try the call just now: %w", err))
 	}
-	return tryResponse(d, call, trial), nil
+	answer := tryResponse(d, call, trial)
+	for _, b := range trial.Balances[:min(len(trial.Balances), mostPayments)] {
+		p := &api.Payment{Account: uint32(b.Account)}
+		if p.Asset, err = w.denomination(ctx, d.view, s.assetOf(d.view, b.Account)); err != nil {
+			return nil, err
+		}
+		p.Received, p.ReceivedUnits = p.Asset.Split(less(b.After, b.Before))
+		p.Sent, p.SentUnits = p.Asset.Split(less(b.Before, b.After))
+		answer.Payments = append(answer.Payments, p)
+	}
+	return answer, nil
 }
 
 // try joins the queue of long trials only with a call that takes more than briefSteps.
-func (d deployed) try(ctx context.Context, call chain.Call, from chain.Account, accounts int) (trial apps.Trial, err error) {
+func (d deployed) try(ctx context.Context, call chain.Call, s setting) (trial apps.Trial, err error) {
 	// The copy has all the room that it wants, so that the answer can say how much the call needs.
-	messages := append([]chain.Message{
-		chain.BlockMessage(d.height+1, accounts, time.Now().UnixMilli()), chain.RoomMessage(d.number, abi.HeapCells),
-	}, call.AppMessages(from, d.number)...)
+	messages := slices.Concat(s.opens, []chain.Message{
+		chain.BlockMessage(d.height+1, s.accounts, time.Now().UnixMilli()), chain.RoomMessage(d.number, abi.HeapCells),
+	}, call.MessagesAmong(s.Parties, d.number))
 	err = daemon.Compute(ctx, func() error {
 		trial, err = apps.TryWithin(d.applications.memory, messages, briefSteps)
 		return err
@@ -156,9 +174,6 @@ func tryResponse(d deployed, call chain.Call, trial apps.Trial) *api.TryResponse
 	}
 	if !answer.Accepted {
 		answer.Rejection, _ = api.Rejection(uint32(trial.Status))
-	}
-	for _, b := range trial.Balances[:min(len(trial.Balances), mostPayments)] {
-		answer.Payments = append(answer.Payments, &api.Payment{Account: uint32(b.Account), Received: less(b.After, b.Before), Sent: less(b.Before, b.After)})
 	}
 	return answer
 }

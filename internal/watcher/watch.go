@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/watcher/rawguest"
 )
@@ -120,6 +121,7 @@ func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.Watche
 		Height: v.height, Epoch: cmp.Or(v.claims.oldest().epoch, v.open.number), ConfirmedEpoch: v.confirmed.number, Version: daemon.Version(), Trial: w.genesis.Trial,
 		Vouches: doubt == nil, VouchesForKept: vouchesForKept(doubt), TrustedEpoch: w.trustedEpoch(v), Checking: w.stillChecking(v),
 		Ready: unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.rivals(), TicksLeft: less(window, v.claims.lieTicks()),
+		AssetAlarms: v.assetAlarms(),
 	}
 	if unready != nil {
 		status.Why = unready.Error()
@@ -189,9 +191,20 @@ func (w watcher) Balance(ctx context.Context, r *api.BalanceRequest) (*api.Balan
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.BalanceResponse{Balance: machine.Balance(v.confirmed.end, r.Account), Epoch: v.confirmed.number}
+	account, answer := chain.Account(r.Account), &api.BalanceResponse{Epoch: v.confirmed.number}
+	asset, now := v.balances.at(account)
+	switch confirmed := machine.Balance(v.confirmed.end, r.Account); {
+	case asset == 0:
+		answer.Balance = confirmed
+	case audit.AssetsIn(v.confirmed.end, v.confirmed.mayHavePurses())(account) == asset: // Otherwise it is newer than that state.
+		answer.Units = confirmed
+	}
 	if r.Unconfirmed && newest {
-		answer.Unconfirmed = &api.UnconfirmedBalance{Balance: v.balances.of(chain.Account(r.Account)), Height: v.height}
+		if answer.Unconfirmed = (&api.UnconfirmedBalance{Height: v.height}); asset == 0 {
+			answer.Unconfirmed.Balance = now
+		} else {
+			answer.Unconfirmed.Units = now
+		}
 	}
 	return answer, nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"unsafe"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/appabi"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
@@ -77,18 +78,52 @@ func LastOutcome(m machine.Memory) Outcome {
 	return o
 }
 
-// Holdings is the sum of the cents that all applications hold.
-func Holdings(m machine.Memory) (sum uint64) {
-	var word [8]byte
+// Holdings yields what the application holds of each asset, by their numbers. It leaves out those of which it holds nothing.
+func (a App) Holdings(yield func(chain.AssetNumber, uint64) bool) {
+	if a.Cents == 0 || yield(appabi.Dollars, a.Cents) {
+		a.walkHoldings(a.Assets, appabi.HoldingLevels, 0, yield)
+	}
+}
+
+// walkHoldings takes the index'th cell of a level, and reports whether yield wants more.
+func (a App) walkHoldings(link appabi.Link, level int, index uint64, yield func(chain.AssetNumber, uint64) bool) bool {
+	if link == 0 || index<<(3*level)*appabi.CellHoldings >= abi.MaxAssets {
+		return true
+	}
+	var cell [abi.CellSize]byte
+	a.memory.Read(link.Address(), cell[:])
+	if level == 0 {
+		for i := range uint64(appabi.CellHoldings) {
+			if units := binary.LittleEndian.Uint64(cell[8*i:]); units > 0 && !yield(chain.AssetNumber(index*appabi.CellHoldings+i), units) {
+				return false
+			}
+		}
+		return true
+	}
+	for i := range uint64(8) {
+		if !a.walkHoldings(appabi.Link(binary.LittleEndian.Uint32(cell[4*i:])), level-1, 8*index+i, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// Holdings is what all applications hold together.
+func Holdings(m machine.Memory) (sums audit.Sums) {
+	var cell [abi.CellSize]byte
 	// The ledger gives the numbers out in order.
 	for number := uint64(1); number <= abi.MaxApplications; number++ {
-		m.Read(abi.Applications+4*number, word[:4])
-		header := binary.LittleEndian.Uint32(word[:])
-		if header == 0 {
+		m.Read(abi.Applications+4*number, cell[:4])
+		app := App{memory: m, header: uint64(binary.LittleEndian.Uint32(cell[:]))}
+		if app.header == 0 {
 			break
 		}
-		m.Read(uint64(header)+uint64(unsafe.Offsetof(appabi.Application{}.Cents)), word[:])
-		sum = audit.Add(sum, binary.LittleEndian.Uint64(word[:]))
+		m.Read(app.header, cell[:])
+		app.Cents = binary.LittleEndian.Uint64(cell[unsafe.Offsetof(app.Cents):])
+		app.Assets = appabi.Link(binary.LittleEndian.Uint32(cell[unsafe.Offsetof(app.Assets):]))
+		for asset, units := range app.Holdings {
+			sums.Add(asset, units)
+		}
 	}
-	return sum
+	return sums
 }
