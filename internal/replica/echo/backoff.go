@@ -38,7 +38,13 @@ func (t *tally) backOff(now time.Time) {
 }
 
 // every is the average time between two probes.
-func (t *tally) every() time.Duration { return time.Duration(float64(often) * math.Exp2(t.halvings)) }
+func (t *tally) every() time.Duration {
+	every := time.Duration(float64(often) * math.Exp2(t.halvings))
+	if t.idle {
+		return max(every, idleEvery)
+	}
+	return every
+}
 
 // backedOff reports whether any probe that is remembered was sent at less than the full rate.
 func (t *tally) backedOff(now time.Time) bool { return now.Sub(t.fullRateAt) < memory }

@@ -7,6 +7,7 @@
 // Each probes every other a hundred times a second, at random times, so that no flood can keep to
 // the gaps. It backs off where a path cannot carry so many (backoff.go). Some probes go in trains, to measure one flow's rate (train.go).
 // A burst of losses can be forgiven, at the price of every seat's connection (recall.go).
+// While no round is needed, it sends a tenth as many (idle.go).
 //
 // Replicas that share an uplink reach each other without crossing it. So they must also probe a beacon beyond it (beacon.go).
 package echo
@@ -57,6 +58,7 @@ type Prober struct {
 	beacons []*peer
 	targets []*peer // These are the peers and then the beacons.
 
+	idleness idleness
 	starting atomic.Bool
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
@@ -129,7 +131,9 @@ func (p *Prober) Verdict() Verdict {
 }
 
 func (p *Prober) verdictAt(now time.Time) Verdict {
-	return p.verdictBy(func(t *tally) time.Duration { return t.trip(now) })
+	v := p.verdictBy(func(t *tally) time.Duration { return t.trip(now) })
+	v.sparse = p.idleness.sparse(now)
+	return v
 }
 
 func (p *Prober) verdictBy(trip func(*tally) time.Duration) Verdict {

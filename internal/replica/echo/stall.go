@@ -9,8 +9,11 @@ import (
 var errLost = errors.New("probes to most replicas are lost; is the link flooded, or is UDP between the seats' ports dropped? " +
 	"If only a private network joins those, set beacons")
 
-// NeedsEverySeat reports whether the pace is 0 only because no beacon is named. The seats can then vouch for a round, but only all together.
-func (v Verdict) NeedsEverySeat() bool { return errors.Is(v.Lacks, ErrNoBeacon) }
+// NeedsEverySeat reports whether the probes show no flood but could have missed one, since no beacon is named or they
+// have lately been few. The seats can then vouch for a round, but only all together.
+func (v Verdict) NeedsEverySeat() bool {
+	return errors.Is(v.Lacks, ErrNoBeacon) || v.sparse && v.Pace > 0
+}
 
 // Halt says why the probes void every round of a replica with this verdict. It is nil if they do not.
 func (v Verdict) Halt() error {

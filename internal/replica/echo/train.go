@@ -28,7 +28,7 @@ func (t *tally) inTrain() bool {
 	return t.halvings == 0 && number%trainEvery > trainEvery-trainLength
 }
 
-func (t *tally) trickles() bool { return t.halvings > doublings/2 }
+func (t *tally) trickles() bool { return t.idle || t.halvings > doublings/2 }
 
 // spread is how much longer each probe of a train took than the one before it.
 func (t *tally) spread() time.Duration {
