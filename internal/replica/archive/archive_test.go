@@ -89,13 +89,21 @@ func (h history) stored(t testing.TB, every uint64) *vfs.MemFS {
 	a := open(t, disk)
 	for _, b := range h {
 		r := h.record(b.Height)
-		if must(t, a.Append(b, r)); b.Height%every == 0 {
+		must(t, a.Append(b, r))
+		if settle(t, a); b.Height%every == 0 {
 			must(t, a.SaveSnapshot(Positioned{r.LogPosition, []byte("a ledger")}))
 			a.flushIndex()(t.Context())
 		}
 	}
 	must(t, errors.Join(a.Sync(), a.Close()))
 	return disk
+}
+
+// settle waits for all the index's work, so that its files do not depend on how goroutines were scheduled.
+func settle(t testing.TB, a *Archive) {
+	t.Helper()
+	a.index.catchUp()
+	must(t, a.index.current.Load().merger.catchUp())
 }
 
 func clone(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -26,13 +27,13 @@ type unreadableFile struct {
 
 // rewrite stores a peer's block and reads it back, or a disk that takes every write and fails every read would count as a copy.
 // The caller holds tying.
-func (a *Archive) rewrite(r Positioned) error {
+func (a *Archive) rewrite(b *chain.Block, r Positioned) error {
 	path, _ := a.blocks.locate(r.Height)
 	last := a.unreadable[path]
 	if time.Now().Before(last.until) {
 		return last.why
 	}
-	if err := a.blocks.write(r); err != nil {
+	if err := a.blocks.write(b, r); err != nil {
 		return err
 	}
 	if _, err := a.blocks.read(r.Height); err != nil {

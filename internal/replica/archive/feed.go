@@ -2,15 +2,14 @@ package archive
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// EventID orders all events. Within a block the payouts come first, then the
-// users' moves, each followed by its sale if it has one, then the returns, the refunds, and the payouts of debts.
+// EventID orders all events. Within a block the payouts of earlier epochs come first, then the users' moves, each followed
+// by its sale if it has one, then the payouts of the block's own epoch, the returns, the refunds, and the payouts of debts.
 type EventID struct{ Height, Index uint64 }
 
 // EventKind says what happened.
@@ -33,86 +32,82 @@ type Event struct {
 	Amount uint64 // It is set only for a payout, a return or a refund.
 }
 
-// indexEvents puts each event in the feeds that it touches, and returns the number of each entry's event. A move or
-// a sale names its move by its place. A payout names its withdrawal by its serial, since the block does not say where that is.
+// A posting's source is twice the place of the event's move. For an event that is no move or sale, it is one more than
+// twice the event's number among such events of the block, whose descriptions the index holds, so many to a key.
+const describedTogether = 32
+
+// indexEvents posts each event to the feeds that it touches. A payout names its withdrawal by its serial, since the block does not say where that is.
 //
 // A block names the accounts of most messages, a sale or a payout by their indexes, and those of any other move only
-// by their keys. The withdrawals that an account sent are also listed by themselves. So a feed lies under three prefixes.
-func indexEvents(b *chain.Block, put func(key, value []byte)) (ofEntries []uint64) {
-	var number uint64
-	var k, event []byte
-	describe := func(kind EventKind, numbers ...uint64) {
-		event = appendNumbers(append(event[:0], byte(kind)), numbers...)
+// by their keys. The withdrawals that an account sent are also listed by themselves. So a feed has three terms.
+func indexEvents(b *chain.Block, put func(key, value []byte), post func(posting)) {
+	var event, described uint64
+	var descriptions []byte
+	putDescriptions := func() {
+		put(bulkKey(b.Height, bulkEvents, (described-1)/describedTogether), descriptions)
+		descriptions = descriptions[:0]
 	}
-	touch := func(feed byte, a chain.Account) {
-		k = appendNumbers(append(k[:0], feed), uint64(a), b.Height, number)
-		put(k, event)
-	}
-	touchKey := func(a chain.Key) {
-		k = appendNumbers(append(append(k[:0], keyFeedByKey), a[:]...), b.Height, number)
-		put(k, event)
-	}
-	for _, p := range b.Outcome.Payouts {
-		if p.Paid() {
-			describe(PaidOut, p.Amount, p.Epoch, uint64(p.Number))
-			touch(keyFeed, p.Payee)
-			number++
+	describe := func(kind EventKind, touched chain.Account, amount, epoch uint64, number uint32) {
+		post(posting{feedTerm(touched), b.Height, uint32(event), uint32(2*described + 1)})
+		descriptions = appendNumbers(append(descriptions, byte(kind)), amount, epoch, uint64(number))
+		if event, described = event+1, described+1; described%describedTogether == 0 {
+			putDescriptions()
 		}
 	}
-	messages, sales := b.Outcome.Messages, b.Outcome.Sales
-	ofEntries = make([]uint64, len(b.Entries))
-	for place, e := range b.Entries {
-		kind := e.Move.Kind()
-		if kind.Game() {
-			continue
-		}
-		ofEntries[place] = number
-		describe(Moved, uint64(place))
-		var m chain.Message
-		if kind.Message() {
-			own := chain.OwnMessage(messages, e.Move)
-			m, messages = messages[own], messages[own+1:]
-		}
-		if m.NamesAccounts() {
-			feed := byte(keyFeed)
-			if kind == chain.KindWithdraw {
-				feed = keySent
-			}
-			touch(feed, m.From)
-			if m.To != m.From {
-				touch(keyFeed, m.To)
-			}
-		} else {
-			touchKey(e.Sender)
-			if to, _ := chain.Money(e.Move); to != (chain.Key{}) {
-				touchKey(to)
+	pay := func(payouts []chain.Payout) {
+		for _, p := range payouts {
+			if p.Paid() {
+				describe(PaidOut, p.Payee, p.Amount, p.Epoch, p.Number)
 			}
 		}
-		number++
-		if chain.Quoted(e.Move) {
-			describe(Sold, uint64(place))
-			touch(keyFeed, sales[0].Buyer)
-			touch(keyFeed, sales[0].To)
-			sales = sales[1:]
-			number++
-		}
 	}
+	earlier, own := b.Outcome.SplitPayouts()
+	pay(earlier)
+	event = postMoves(b, post)
+	pay(own)
 	for _, r := range b.Outcome.Returns {
-		describe(Returned, r.Amount)
-		touch(keyFeed, r.Account)
-		number++
+		describe(Returned, r.Account, r.Amount, 0, 0)
 	}
 	for _, r := range b.Outcome.Refunds {
-		describe(Refunded, r.Amount, r.Epoch, uint64(r.Message))
-		touch(keyFeed, r.Payee)
-		number++
+		describe(Refunded, r.Payee, r.Amount, r.Epoch, r.Message)
 	}
 	for _, d := range b.Outcome.Debts.Paid {
-		describe(PaidOut, d.Amount, d.Epoch, uint64(d.Number))
-		touch(keyFeed, d.Payee)
-		number++
+		describe(PaidOut, d.Payee, d.Amount, d.Epoch, d.Number)
 	}
-	return ofEntries
+	if len(descriptions) > 0 {
+		putDescriptions()
+	}
+}
+
+// postMoves posts the users' moves and their sales, and returns the number of the next event.
+func postMoves(b *chain.Block, post func(posting)) uint64 {
+	rest := movesOf(b)
+	for place := uint32(0); len(rest.Entries) > 0; place++ {
+		touch := func(t term, event uint64) { post(posting{t, b.Height, uint32(event), 2 * place}) }
+		e := &rest.Entries[0]
+		switch kind, own := e.Move.Kind(), rest.ownMessage(); {
+		case kind.Game():
+		case own >= 0 && rest.Messages[own].NamesAccounts():
+			m, from := rest.Messages[own], feedTerm
+			if kind == chain.KindWithdraw {
+				from = sentTerm
+			}
+			if touch(from(m.From), rest.event); m.To != m.From {
+				touch(feedTerm(m.To), rest.event)
+			}
+		default:
+			touch(keyTerm(e.Sender), rest.event)
+			if to, _ := chain.Money(e.Move); to != (chain.Key{}) {
+				touch(keyTerm(to), rest.event)
+			}
+		}
+		if chain.Quoted(e.Move) {
+			touch(feedTerm(rest.Sales[0].Buyer), rest.event+1)
+			touch(feedTerm(rest.Sales[0].To), rest.event+1)
+		}
+		rest.skip()
+	}
+	return rest.event
 }
 
 // FeedQuery asks for at most Limit of an account's events, at or after From and before Until.
@@ -125,90 +120,98 @@ type FeedQuery struct {
 }
 
 // Feed reads some of an account's events.
-func (a *Archive) Feed(query FeedQuery) ([]Event, error) {
-	if query.From.compare(query.Until) >= 0 {
-		return nil, nil
-	}
-	var found []storedEvent
-	err := a.scan(query.From.Height, func(v *view) {
-		for _, prefix := range [][]byte{key(keySent, uint64(query.Account)), key(keyFeed, uint64(query.Account)), append(key(keyFeedByKey), query.Key[:]...)} {
-			found = append(found, v.events(prefix, query)...)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(found, func(p, q storedEvent) int { return p.compare(q.EventID) })
-	if query.NewestFirst {
-		slices.Reverse(found)
-	}
-	events := make([]Event, min(len(found), query.Limit))
-	for i := range events {
-		described, err := a.search(1, func(v *view) (ok bool) {
-			events[i], ok = v.describe(found[i])
-			return ok
+func (a *Archive) Feed(query FeedQuery) (events []Event, _ error) {
+	// A payout's withdrawal is in another block than the events around it, so it has a reader of its own.
+	r, named := moveReader{a: a}, moveReader{a: a}
+	defer r.close()
+	defer named.close()
+	for o, more := order(query.NewestFirst), true; more && query.From.compare(query.Until) < 0; {
+		var found []posting
+		wanted := query.Limit - len(events)
+		err := a.scan(query.From.Height, func(v *view) {
+			for _, t := range []term{feedTerm(query.Account), sentTerm(query.Account), keyTerm(query.Key)} {
+				found = append(found, v.postings(t, query.From, query.Until, o, wanted)...)
+			}
 		})
-		if !described {
-			return nil, cmp.Or(err, fmt.Errorf("the index lacks the move behind an event in block %d", found[i].Height))
+		if err != nil {
+			return nil, err
+		}
+		more = false
+		for _, p := range firstOf(found, o, max(wanted, 0)) {
+			e, err := describeEvent(p, &r, &named)
+			if err != nil {
+				return nil, err
+			}
+			if p.kind() == termKey && e.Move.Sender != query.Key && e.Move.To != query.Key {
+				more = true // It is of another key with the same term.
+			} else {
+				events = append(events, e)
+			}
+			if query.NewestFirst {
+				query.Until = e.EventID
+			} else {
+				query.From = EventID{e.Height, e.Index + 1}
+			}
 		}
 	}
 	return events, nil
 }
 
 // Withdrawals lists at most limit of those that an account sent before an event, newest first. The list ends at the floor.
-func (a *Archive) Withdrawals(sender chain.Account, before EventID, limit int) (list []Move, _ error) {
-	err := a.scanKept(1, func(v *view) {
-		for _, stored := range v.events(key(keySent, uint64(sender)), FeedQuery{Until: before, NewestFirst: true, Limit: limit}) {
-			if e, kept := v.describe(stored); kept {
-				list = append(list, e.Move)
-			}
-		}
-	})
+func (a *Archive) Withdrawals(sender chain.Account, before EventID, limit int) (sent []Move, _ error) {
+	var found []posting
+	err := a.scanKept(1, func(v *view) { found = v.postings(sentTerm(sender), EventID{}, before, newestFirst, limit) })
 	if err != nil {
 		return nil, err
 	}
+	r := moveReader{a: a}
+	defer r.close()
+	for _, p := range found {
+		w, kept, err := r.move(p.height, uint64(p.source/2))
+		if err != nil && p.height >= a.Floor() {
+			return nil, err
+		}
+		if kept {
+			sent = append(sent, w)
+		}
+	}
 	floor := a.Floor()
-	return slices.DeleteFunc(list, func(w Move) bool { return w.Height < floor }), nil
+	return slices.DeleteFunc(sent, func(w Move) bool { return w.Height < floor }), nil
 }
 
 func (id EventID) compare(other EventID) int {
 	return cmp.Or(cmp.Compare(id.Height, other.Height), cmp.Compare(id.Index, other.Index))
 }
 
-type storedEvent struct {
-	EventID
-	value []byte
-}
-
-// events reads what a query asks for under one prefix.
-func (v *view) events(prefix []byte, query FeedQuery) (found []storedEvent) {
-	at := func(id EventID) []byte { return appendNumbers(slices.Clip(prefix), id.Height, id.Index) }
-	for k, value := range v.keys(Range{query.From.Height, query.Until.Height}, at(query.From), at(query.Until), order(query.NewestFirst)) {
-		if len(found) >= query.Limit {
-			break
+func describeEvent(p posting, r, named *moveReader) (e Event, err error) {
+	e.EventID = p.eventID()
+	if p.source%2 == 0 {
+		var kept bool
+		if e.Move, kept, err = r.move(p.height, uint64(p.source/2)); !kept {
+			return e, cmp.Or(err, error(r.a.belowFloor()))
 		}
-		id := wire.NewReader(k[len(prefix):])
-		found = append(found, storedEvent{EventID{readNumber(id), readNumber(id)}, slices.Clone(value)})
+		if e.Index != e.Move.Event {
+			e.Kind = Sold
+		}
+		return e, nil
 	}
-	return found
-}
-
-// describe reports whether it has found the event's move.
-func (v *view) describe(stored storedEvent) (e Event, found bool) {
-	r := wire.NewReader(stored.value)
-	e = Event{EventID: stored.EventID, Kind: EventKind(r.U8())}
+	var descriptions []byte
+	found, err := r.a.search(p.height, func(v *view) bool {
+		descriptions = v.get(p.height, bulkKey(p.height, bulkEvents, uint64(p.source/2/describedTogether)))
+		return descriptions != nil
+	})
+	if !found {
+		return e, cmp.Or(err, errLacksMove(p.height))
+	}
+	var epoch, number uint64
+	for fields, i := wire.NewReader(descriptions), uint32(0); i <= p.source/2%describedTogether; i++ {
+		e.Kind, e.Amount, epoch, number = EventKind(fields.U8()), readNumber(fields), readNumber(fields), readNumber(fields)
+	}
 	switch e.Kind {
-	case Moved, Sold:
-		e.Move, found = v.move(e.Height, readNumber(r))
 	case PaidOut:
-		e.Amount = readNumber(r)
-		e.Move, found = v.withdrawal(Serial{readNumber(r), uint32(readNumber(r))}, e.Height)
+		e.Move, err = named.numbered(withdrawalNumbers, epoch, number, p.height)
 	case Refunded:
-		e.Amount = readNumber(r)
-		at := wire.NewReader(v.find(key(keyDeposit, readNumber(r), readNumber(r)), Range{1, e.Height}))
-		e.Move, found = v.move(readNumber(at), readNumber(at))
-	case Returned:
-		e.Amount, found = readNumber(r), true
+		e.Move, err = named.numbered(depositNumbers, epoch, number, p.height)
 	}
-	return e, found
+	return e, err
 }

@@ -117,7 +117,10 @@ func (f Files) Span() (span Range, listed bool, err error) {
 
 // Put adds a block, and reads it back.
 func (f Files) Put(r Positioned) error {
-	err := f.blocks.write(r)
+	b, err := chain.DecodeBlock(r.Encoded)
+	if err == nil {
+		err = f.blocks.write(b, r)
+	}
 	if err == nil {
 		_, err = f.blocks.read(r.Height)
 	}

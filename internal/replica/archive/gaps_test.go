@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 var wholeHistory = Range{1, historyBlocks}
@@ -18,7 +20,7 @@ func deadPeer(context.Context, Range, func(Positioned) error) error { return err
 // loseAndAskInVain damages a block that the peers have pruned, and fails if the archive then takes it for pruned (bug 400).
 func (h history) loseAndAskInVain(t *testing.T, a *Archive, lost uint64) {
 	t.Helper()
-	must(t, a.blocks.write(Positioned{LogPosition: LogPosition{Height: lost}}))
+	must(t, a.blocks.write(new(chain.Block), Positioned{LogPosition: LogPosition{Height: lost}}))
 	if _, err := a.Read(lost); !errors.Is(err, ErrIncomplete) {
 		t.Fatal(err)
 	}
@@ -78,7 +80,7 @@ func TestDamageBelowAGapThatNoPeerFillsIsForgoneWithIt(t *testing.T) {
 	h := newHistory()
 	a := open(t, h[:500].stored(t, 100))
 	defer a.Close()
-	must(t, a.blocks.write(Positioned{LogPosition: LogPosition{Height: 500}}))
+	must(t, a.blocks.write(new(chain.Block), Positioned{LogPosition: LogPosition{Height: 500}}))
 	if _, err := a.Read(500); !errors.Is(err, ErrIncomplete) {
 		t.Fatal(err)
 	}

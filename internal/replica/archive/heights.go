@@ -1,6 +1,9 @@
 package archive
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // highest is above every height, and leaves room to add one.
 const highest = math.MaxUint64 - 1
@@ -61,7 +64,11 @@ func (s heights) lacking(r Range) heights {
 	return rest
 }
 
-func (s heights) covers(r Range) bool { return len(s.lacking(r)) == 0 }
+func (s heights) covers(r Range) bool {
+	return r.empty() || slices.ContainsFunc(s, func(held Range) bool { return held.First <= r.First && r.Last <= held.Last })
+}
+
+func (s heights) has(height uint64) bool { return s.covers(only(height)) }
 
 func (s heights) count() (n uint64) {
 	for _, r := range s {

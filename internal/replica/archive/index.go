@@ -9,32 +9,41 @@ import (
 )
 
 // indexVersion must change whenever index gives an existing block other keys. An index of an older version is built anew.
-const indexVersion = 9
+const indexVersion = 10
 
-// keyContents is the one key that is in no run. Its value starts with indexVersion.
-const keyContents = 'c'
-
-// Within a run, a key is one of these bytes and then what its comment names. A place is a move's number in its block.
+// These keys are in no run, and sort after all the runs.
 const (
+	keyContents = 'c' // Its value starts with indexVersion.
+	keyLists    = 'l' // It starts the key of each page of postings.
+)
+
+// Within a run, a key is one of these bytes and then what its comment names.
+const (
+	keyBulk = 'A' // height, and one of the kinds below
+
 	keyEpoch    = 'E' // epoch: the height that confirmed it, and the rest of an Epoch
 	keyPaid     = 'P' // the newest paid epoch, height
 	keyRecorded = 'R' // the recorded epoch, height
 
-	keySent      = 'a' // account, event id: a withdrawal that it sent
-	keyFeed      = 'b' // account, event id: any other event that touched it
-	keyFeedByKey = 'k' // an account's key, event id: the same, if the block does not name its index
-	keyID        = 'm' // the start of an id, height, place
-	keyReference = 'n' // the start of a hash of sender and reference, height, place
-
-	keyDebtsPaid  = 'D' // the epoch of the oldest debt, the height of a block that has paid some
-	keyDebt       = 'd' // epoch, number: the height that paid or wrote off a withdrawal that was owed, and its status
-	keyDeposit    = 'o' // epoch, message: the height and place of a refundable deposit
-	keyPage       = 'p' // epoch, page: the height that paid it, and its records
-	keyRefund     = 'r' // epoch, message: the height that refunded it, and its record's status
-	keyTime       = 't' // height: the block's time, its hash and its parent's
-	keyWithdrawal = 'w' // epoch, number: the height and place of the first withdrawal of a group
-	keyMoves      = 'z' // height, group: groupMoves moves
+	keyDebtsPaid   = 'D' // the epoch of the oldest debt, the height of a block that has paid some
+	keyDebt        = 'd' // epoch, number: the height that paid or wrote off a withdrawal that was owed, and its status
+	keyDeposits    = 'o' // epoch, a block's first message: its height, and how many messages each of its groups has
+	keyPage        = 'p' // epoch, page: the height that paid it
+	keyRefund      = 'r' // epoch, message: the height that refunded it, and its record's status
+	keyTime        = 't' // height: the block's time, its hash, its parent's, and whether the index holds its groups
+	keyWithdrawals = 'w' // epoch, a block's first withdrawal: its height, and how many each of its groups has
 )
+
+// Large values come first in their run, in the order of the blocks. Pebble's compactions then pass over all but the newest.
+const (
+	bulkEvents = iota // a number: the descriptions of some events that are no moves
+	bulkPage          // epoch, page: its records
+	bulkGroup         // a number: that group of moves, if the block is not stored packed
+)
+
+func bulkKey(height, kind uint64, numbers ...uint64) []byte {
+	return appendNumbers(key(keyBulk, height, kind), numbers...)
+}
 
 func key(kind byte, numbers ...uint64) []byte { return appendNumbers([]byte{kind}, numbers...) }
 
@@ -57,16 +66,23 @@ func readNumber(r *wire.Reader) (n uint64) {
 	return n
 }
 
-// index makes all of a block's keys. Blocks are indexed in any order, so the
-// keys must follow from the block alone. put must copy what it keeps.
+// index makes all of a block's keys and postings. Blocks are indexed in any order, so those must follow from the block alone,
+// and from whether its file has it packed. put must copy what it keeps. The postings of each term come in order.
 // Queries read them with the functions of search.go, which refuse to guess.
-func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
-	var entry wire.Writer
-	entry.U64(uint64(b.Time))
-	entry.B32(b.Hash())
-	entry.B32(b.Parent)
-	put(key(keyTime, b.Height), entry)
-	indexMoves(chainID, b, indexEvents(b, put), put)
+func index(chainID chain.ID, b *chain.Block, packed bool, put func(key, value []byte), post func(posting)) {
+	var stamp wire.Writer
+	stamp.U64(uint64(b.Time))
+	stamp.B32(b.Hash())
+	stamp.B32(b.Parent)
+	stamp.Bool(!packed)
+	put(key(keyTime, b.Height), stamp)
+	if !packed {
+		packGroups(b, b.Encode(), func(number int, group []byte) { put(bulkKey(b.Height, bulkGroup, uint64(number)), group) })
+	}
+	indexMoves(chainID, b, post)
+	indexEvents(b, put, post)
+	withdrawalNumbers.index(b, put)
+	depositNumbers.index(b, put)
 	indexRefunds(b, put)
 	indexDebts(b, put)
 	indexPayouts(b, put)

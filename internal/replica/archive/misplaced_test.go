@@ -57,6 +57,7 @@ func TestATableOfTheSameSizeHidesNoWithdrawal(t *testing.T) {
 		a := open(t, disk)
 		for _, b := range h {
 			must(t, a.Append(b, h.record(b.Height)))
+			settle(t, a)
 		}
 		must(t, a.Close())
 		files := storagetest.Files(disk, "/archive/index")

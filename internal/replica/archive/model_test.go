@@ -124,7 +124,7 @@ func TestTheHealthIsKnownWhileTheIndexCannotBeWritten(t *testing.T) {
 		})))
 		defer a.Close()
 		defer close(healed)
-		for i := range uint64(4) { // These stand for the keys of many blocks.
+		for i := range uint64(9) { // These stand for the keys of many blocks.
 			must(t, a.index.current.Load().db.Set(key(0, i), make([]byte, 15<<20), pebble.NoSync))
 		}
 		h := mixedHistory(rand.New(rand.NewPCG(1, 2)), 16, func() int { return 20_000 })

@@ -18,32 +18,38 @@ type Settlement struct {
 // settlementSize is the room for a record's status, payee and amount.
 const settlementSize = 4 + 4 + 8
 
-// indexPayouts gives each page a key. A page is paid whole, so its payouts lie together.
+// indexPayouts says which block paid each page, and keeps its records. A page is paid whole, so its payouts lie together.
 func indexPayouts(b *chain.Block, put func(key, value []byte)) {
 	var w wire.Writer
 	for rest := b.Outcome.Payouts; len(rest) > 0; {
 		epoch, page := rest[0].Epoch, uint64(rest[0].Number/abi.PageRecords)
 		w = w[:0]
-		w.U64(b.Height)
 		for first := true; len(rest) > 0 && (first || rest[0].Number%abi.PageRecords != 0); first = false {
 			w.U32(rest[0].Status)
 			w.U32(uint32(rest[0].Payee))
 			w.U64(rest[0].Amount)
 			rest = rest[1:]
 		}
-		put(key(keyPage, epoch, page), w)
+		put(key(keyPage, epoch, page), appendNumbers(nil, b.Height))
+		put(bulkKey(b.Height, bulkPage, epoch, page), w)
 	}
 }
 
 // Settlement finds what had become of a withdrawal by a height.
 func (a *Archive) Settlement(w Move, by uint64) (Settlement, error) {
-	at := 8 + settlementSize*int(w.Number%abi.PageRecords)
-	page, err := a.find(key(keyPage, w.Epoch, uint64(w.Page())), w.Height)
+	var height uint64
+	var page []byte
+	_, err := a.search(w.Height, func(v *view) bool {
+		height = readNumber(wire.NewReader(v.find(key(keyPage, w.Epoch, uint64(w.Page())), Range{w.Height, highest})))
+		page = v.get(height, bulkKey(height, bulkPage, w.Epoch, uint64(w.Page())))
+		return page != nil
+	})
+	at := settlementSize * int(w.Number%abi.PageRecords)
 	if err != nil || len(page) < at+settlementSize {
 		return Settlement{}, err
 	}
 	r := wire.NewReader(page[at:])
-	switch s := (Settlement{wire.NewReader(page).U64(), r.U32(), chain.Account(r.U32()), r.U64()}); {
+	switch s := (Settlement{height, r.U32(), chain.Account(r.U32()), r.U64()}); {
 	case s.Height > by:
 		return Settlement{}, nil
 	case s.Status == chain.Owed:

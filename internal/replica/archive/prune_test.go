@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -69,7 +71,7 @@ func (h history) questionAround(t *testing.T, a *Archive, floor uint64) {
 	}
 }
 
-// expectKeys fails unless the index covers exactly the blocks from a floor on, and holds no keys but those of their runs.
+// expectKeys fails unless the index covers exactly the blocks from a floor on, and holds no keys or postings but those of their runs.
 func (h history) expectKeys(t *testing.T, a *Archive, floor uint64) {
 	t.Helper()
 	want, got := map[string]bool{string(key(keyContents)): true}, map[string]bool{}
@@ -83,13 +85,27 @@ func (h history) expectKeys(t *testing.T, a *Archive, floor uint64) {
 		}
 		for _, b := range h {
 			if runs := d.contents.Load().runsOf(only(b.Height)); b.Height >= floor || len(runs) > 0 && runs[0].Last >= floor {
-				index(testChain, b, func(key, _ []byte) { want[string(runs[0].key(key))] = true })
+				index(testChain, b, true, func(key, _ []byte) { want[string(runs[0].key(key))] = true }, func(p posting) { want[fmt.Sprint(p)] = true })
 			}
 		}
+		must(t, d.merger.catchUp())
 		it, err := d.db.NewIter(nil)
 		must(t, err)
 		for it.First(); it.Valid(); it.Next() {
-			got[string(it.Key())] = true
+			if it.Key()[0] != keyLists {
+				got[string(it.Key())] = true
+				continue
+			}
+			lists := d.contents.Load().lists
+			i := slices.IndexFunc(lists, func(l list) bool { return bytes.HasPrefix(it.Key(), pagesOf(l.name)) })
+			if i < 0 {
+				t.Fatalf("the page %x is of no list", it.Key())
+			}
+			page, err := lists[i].decode(nil, it.Value())
+			must(t, err)
+			for _, p := range page {
+				got[fmt.Sprint(p)] = true
+			}
 		}
 		return it.Close()
 	}))

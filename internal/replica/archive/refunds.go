@@ -24,9 +24,8 @@ type Refund struct {
 
 // Refund finds whether a deposit may be refunded, and whether it has been.
 func (a *Archive) Refund(deposit Move) (Refund, error) {
-	saved, err := a.find(key(keyDeposit, deposit.Epoch, uint64(deposit.Message)), deposit.Height)
-	if err != nil || saved == nil {
-		return Refund{}, err
+	if !deposit.refundable {
+		return Refund{}, nil
 	}
 	value, err := a.find(key(keyRefund, deposit.Epoch, uint64(deposit.Message)), deposit.Height)
 	r := wire.NewReader(value)

@@ -11,7 +11,11 @@ import (
 const (
 	// keyOverhead is what a table of the index adds to each key: its run, its lengths and its sequence number.
 	keyOverhead = 16
-	// indexSlack allows for pruned keys whose run is still in use, and for tables that a compaction is writing again.
+	// postingBytes is the most that a posting takes on average, with its share of a page's key.
+	postingBytes = 17
+	// groupOverhead is the most that packing adds for each group: its offset, its checksum, its counters, its columns' lengths and the compressor's.
+	groupOverhead = 64
+	// indexSlack allows for pruned keys whose run is still in use, and for lists that have been merged and still take room.
 	// It is an allowance, and not a bound that Pebble promises.
 	indexSlack = 1.5
 )
@@ -42,9 +46,9 @@ type Rations struct {
 // Free withdrawals get no less than the half of the reserve that the pool promises them.
 func RationsOf(c chain.Constants) Rations {
 	least, slots := 40_000*4/3*time.Duration(c.BlockTime).Hours(), float64(c.BlockMoves)
-	_, withdrawal := moveBytes(longestExtras())
+	sale, withdrawal := moveBytes(longestExtras())
 	promised := min(slots, float64(c.BlockReserve()/abi.BasicAllowance)) / 2
-	return Rations{Free: math.Ceil(max(least, slots/192, promised)), Paid: math.Ceil(max(least, slots/384)), Bytes: withdrawal}
+	return Rations{Free: math.Ceil(max(least, slots/192, promised)), Paid: math.Ceil(max(least, slots/384)), Bytes: max(withdrawal, sale/2)} // A sale counts twice.
 }
 
 // RationedBytes is MostBytes for a share of the longest games, and for users who take only their rations, both bursts, and one exodus beyond those.
@@ -97,7 +101,7 @@ func ExodusBytes() float64 {
 	return abi.MaxAccounts / abi.PageRecords * storedBytes(b)
 }
 
-// CompactionBytes is the size of the index's largest run. A compaction may write all of a run again before it deletes the old copy.
+// CompactionBytes is the size of the index's largest run. A merge may write all of a run again before it deletes the old copy.
 func (a *Archive) CompactionBytes() (most uint64) {
 	for _, r := range a.index.current.Load().contents.Load().runs {
 		most = max(most, r.bytes)
@@ -148,9 +152,8 @@ func blockOfSales(n int, extras chain.Extras) *chain.Block {
 	return b
 }
 
-// storedBytes is the room that a block takes, with its keys.
+// storedBytes is the room that a block takes with its keys, if nothing in it compresses.
 func storedBytes(b *chain.Block) float64 {
-	var keys int
-	index(chain.ID{}, b, func(key, value []byte) { keys += len(key) + len(value) + keyOverhead })
-	return float64(slotSize+len(b.Encode())) + indexSlack*float64(keys)
+	keys, postings := keysOf(chain.ID{}, b, true)
+	return float64(slotSize+len(b.Encode())+groupOverhead*(groupsOf(b)+1)) + indexSlack*float64(keys.bytes+keyOverhead*len(keys.pairs)+postingBytes*len(postings))
 }

@@ -1,15 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// Ids and accounts come in no order, so in one sorted table each new key would have Pebble write old ones again, the more
-// the larger it grew. The index is therefore cut into runs. A run has all the keys of a stretch of blocks, behind a
-// prefix of its own. Once it is full Pebble leaves it alone, and pruning deletes it whole.
+// The index is cut into runs. A run has all the keys of a stretch of blocks, behind a prefix of its own, and no
+// list of postings is merged with another run's. So a full run is left alone, and pruning deletes it whole.
 //
 // A lookup may have to ask every run, so the runs grow with the index. One is full when it has passed both
 // a least size and a share of the whole, in bytes or in blocks. journal/index-in-runs.md has the figures.
@@ -33,6 +33,14 @@ func (r run) key(k []byte) []byte {
 type contents struct {
 	covered heights // Each of these blocks has all its keys in one of the runs.
 	runs    []run   // They are in order, and do not overlap.
+
+	lists    []list // They have the postings of the runs' blocks, and are in the order of their last blocks.
+	nextList uint64 // No list has had this name, or a higher one.
+}
+
+func withList(lists []list, l list) []list {
+	i, _ := slices.BinarySearchFunc(lists, l, func(p, q list) int { return cmp.Compare(p.Last, q.Last) })
+	return slices.Insert(slices.Clip(lists), i, l)
 }
 
 // from is the place of the first run that ends at or after a height.
@@ -68,7 +76,8 @@ func (c contents) with(height, bytes uint64) (contents, run) {
 	}
 	r := &runs[i]
 	r.First, r.Last, r.bytes = min(r.First, height), max(r.Last, height), r.bytes+bytes
-	return contents{c.covered.with(only(height)), runs}, *r
+	c.covered, c.runs = c.covered.with(only(height)), runs
+	return c, *r
 }
 
 // mayReach reports whether a run has the room to grow as far as a height.
@@ -84,13 +93,17 @@ func (c contents) mayReach(r run, height uint64) bool {
 // pruned gives up the blocks before a height, and names the runs that are then of no more use.
 func (c contents) pruned(before uint64) (_ contents, gone []run) {
 	i := c.from(before)
-	return contents{c.covered.without(Range{0, before - 1}), c.runs[i:]}, c.runs[:i]
+	c.lists = slices.DeleteFunc(slices.Clone(c.lists), func(l list) bool { return c.from(l.First) < i })
+	c.covered, c.runs, gone = c.covered.without(Range{0, before - 1}), c.runs[i:], c.runs[:i]
+	return c, gone
 }
 
 func (c contents) encode() (w wire.Writer) {
 	w.U32(indexVersion)
 	wire.WriteList(&w, c.covered, Range.write)
 	wire.WriteList(&w, c.runs, func(r run, w *wire.Writer) { r.write(w); w.U64(r.name); w.U64(r.bytes) })
+	wire.WriteList(&w, c.lists, func(l list, w *wire.Writer) { l.write(w); w.U64(l.name); w.U64(l.postings); w.U64(l.references) })
+	w.U64(c.nextList)
 	return w
 }
 
@@ -104,6 +117,8 @@ func decodeContents(value []byte) (c contents, _ error) {
 	}
 	c.covered = wire.ReadList(r, 16, readRange)
 	c.runs = wire.ReadList(r, 32, func(r *wire.Reader) run { return run{readRange(r), r.U64(), r.U64()} })
+	c.lists = wire.ReadList(r, 40, func(r *wire.Reader) list { return list{readRange(r), r.U64(), r.U64(), r.U64()} })
+	c.nextList = r.U64()
 	return c, r.Done()
 }
 

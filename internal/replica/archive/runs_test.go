@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -70,10 +69,7 @@ func TestAKeyWithTheSameStartOfAnIdFindsNoOtherMove(t *testing.T) {
 	}
 	id := h[busyEvery-1].Entries[0].ID(testChain)
 	a.index.catchUp()
-	must(t, a.changeIndex(func(c contents, batch *pebble.Batch) contents {
-		must(t, batch.Set(c.runs[0].key(appendNumbers(appendIDKey(nil, id), 2*busyEvery, 0)), nil, nil))
-		return c
-	}))
+	plant(t, a, posting{term: idTerm(id), height: 2 * busyEvery})
 	near := id
 	near[len(near)-1]++
 	for id, want := range map[chain.MoveID]uint64{id: busyEvery, near: 0} {

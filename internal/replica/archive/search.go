@@ -12,8 +12,9 @@ import (
 // read, unless they are pruned meanwhile. A read that fails finds nothing, and fails the query.
 type view struct {
 	contents
-	d   *database
-	err error
+	d      *database
+	reader *listReader // It is nil until some list has to be read.
+	err    error
 }
 
 func (v *view) fail(err error) { v.err = cmp.Or(v.err, err) }
@@ -69,7 +70,9 @@ func (a *Archive) look(since uint64, read func(*view)) (whole bool, err error) {
 	err = a.withIndex(func(d *database) error {
 		v := view{contents: *d.contents.Load(), d: d}
 		whole = v.covered.covers(Range{max(since, a.Floor()), height})
-		read(&v)
+		if read(&v); v.reader != nil {
+			v.fail(v.reader.it.Close())
+		}
 		return v.err
 	})
 	return whole, err
@@ -78,15 +81,18 @@ func (a *Archive) look(since uint64, read func(*view)) (whole bool, err error) {
 // search is for what one block has written, from since on. It reports that this was not found only if that is certain.
 func (a *Archive) search(since uint64, find func(*view) bool) (found bool, _ error) {
 	whole, err := a.look(since, func(v *view) { found = find(v) })
-	switch {
-	case err != nil:
-		return false, err
-	case found:
-		return true, nil
-	case !whole:
-		return false, ErrIncomplete
+	if err != nil || found {
+		return err == nil, err
 	}
-	return false, a.vouchSince(since)
+	return false, a.vouchAbsence(whole, since)
+}
+
+// vouchAbsence fails unless what a look has not found is in no block from since on.
+func (a *Archive) vouchAbsence(whole bool, since uint64) error {
+	if !whole {
+		return ErrIncomplete
+	}
+	return a.vouchSince(since)
 }
 
 // find is search for one key, and returns a copy of its value, or nil. If two blocks have written it, the later counts.

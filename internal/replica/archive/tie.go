@@ -59,6 +59,8 @@ func (a *Archive) doubtsPeersUpTo() uint64 {
 type links struct {
 	known        bool
 	hash, parent chain.Hash
+	// groupsInIndex says that the block was not stored packed when it was indexed.
+	groupsInIndex bool
 }
 
 func (d *database) links(height uint64) (links, error) {
@@ -66,7 +68,7 @@ func (d *database) links(height uint64) (links, error) {
 	value := v.get(height, key(keyTime, height))
 	r := wire.NewReader(value)
 	r.U64()
-	return links{value != nil, r.B32(), r.B32()}, v.err
+	return links{value != nil, r.B32(), r.B32(), r.Bool()}, v.err
 }
 
 // checkIndex condemns the index if it has another block at a height than the chain has, or the child of another.

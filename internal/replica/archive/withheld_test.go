@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // asPeer is an archive as its peers see it, without the network.
@@ -55,7 +57,7 @@ func TestAPeerThatHasLostABlockStillSuppliesTheOlderOnes(t *testing.T) {
 	h := newHistory()
 	keeper := open(t, h.stored(t, 300))
 	defer keeper.Close()
-	must(t, keeper.blocks.write(Positioned{LogPosition: LogPosition{Height: 900}}))
+	must(t, keeper.blocks.write(new(chain.Block), Positioned{LogPosition: LogPosition{Height: 900}}))
 	a := emptied(t)
 	_ = a.Mend(t.Context(), wholeHistory, []Peer{func(ctx context.Context, want Range, take func(Positioned) error) error {
 		return h.peer(only(900))(ctx, Range{500, want.Last}, take)

@@ -21,7 +21,7 @@ import (
 )
 
 // advised has the sizes of disk that the runbook asks for.
-var advised = map[float64]chain.Constants{5000e9: chain.ReferenceContinuousOf(chain.KnownRules), 1050e9: chain.Reference()}
+var advised = map[float64]chain.Constants{4750e9: chain.ReferenceContinuousOf(chain.KnownRules), 900e9: chain.Reference()}
 
 // formatted is a disk with the defaults of ext4, on which the archive holds some bytes.
 func formatted(size, held float64) *measure {
@@ -74,7 +74,7 @@ func TestADiskWithRoomIsNotRationed(t *testing.T) { // bug 2483
 		size, held float64
 		rationed   bool
 	}{
-		{reference, 4600e9, 0, false}, {reference, 4600e9, steadyMonth, false}, {reference, 4600e9, 2800e9, true},
+		{reference, 4600e9, 0, false}, {reference, 4600e9, steadyMonth, false}, {reference, 4600e9, 3100e9, true},
 		{chain.Reference(), 600e9, 200e9, false},
 		{devnet, 20e9, 0, false}, {devnet, 100e9, 40e9, false}, {devnet, 100e9, 50e9, true}, {devnet, 1e9, 0, true},
 	} {
