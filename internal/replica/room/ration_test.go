@@ -21,7 +21,7 @@ import (
 )
 
 // advised has the sizes of disk that the runbook asks for.
-var advised = map[float64]chain.Constants{4750e9: chain.ReferenceContinuousOf(chain.KnownRules), 900e9: chain.Reference()}
+var advised = map[float64]chain.Constants{4750e9: chain.ReferenceContinuousOf(chain.KnownRules), 880e9: chain.Reference()}
 
 // formatted is a disk with the defaults of ext4, on which the archive holds some bytes.
 func formatted(size, held float64) *measure {
