@@ -49,8 +49,12 @@ func (r *loader) send(ctx context.Context, s *sending, due time.Time) {
 	if s.named {
 		deliver = r.payFromThreeMachines
 	}
-	a.receipt = deliver(ctx, d, r.signed(s))
-	a.took = time.Since(due)
+	r.report(ctx, a, deliver(ctx, d, r.signed(s)))
+}
+
+// report tells the director how a request ended.
+func (r *loader) report(ctx context.Context, a reply, receipt chain.Receipt) {
+	a.receipt, a.took = receipt, time.Since(a.due)
 	if ctx.Err() == nil {
 		select {
 		case r.answers <- a:
@@ -63,6 +67,9 @@ func (r *loader) sign(d dispatch) chain.Envelope {
 	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Reference: d.reference(), Moves: []chain.Move{r.moveOf(d.request)}}
 	if !d.move.Kind().Game() {
 		e.Tip = r.tip * chain.Units(e.Moves[0])
+	}
+	if d.mixed {
+		return signQuickly(e, keySeed(r.seed, d.from), r.director.author.accounts[d.from].Key)
 	}
 	// A private key is its seed and its public key. To work that out again would cost as much as the signature.
 	e = e.Sign(slices.Concat(keySeed(r.seed, d.from), r.director.author.accounts[d.from].Key[:]))

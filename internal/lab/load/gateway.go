@@ -17,6 +17,8 @@ const (
 	defaultGateways = 10
 	// gatherings is how many times in a block a gateway sends what it has, if it fills no batch sooner.
 	gatherings = 40
+	// straightSlack is how late the mix's moves may reach a gateway, so that one waking serves many. It counts in their waits.
+	straightSlack = 2 * time.Millisecond
 )
 
 // gateway stands for an exchange or a wallet's server, which sends many users' envelopes in each call.
@@ -29,14 +31,14 @@ type gateway struct {
 type queued struct {
 	envelope *chain.Envelope
 	due      time.Time
-	answer   chan<- chain.Receipt
+	answer   func(chain.Receipt)
 }
 
 // throughGateway sends an envelope again for as long as the ledger is busy.
 func (r *loader) throughGateway(ctx context.Context, via int, e chain.Envelope, due time.Time) chain.Receipt {
 	for answer := make(chan chain.Receipt, 1); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		select {
-		case r.gateways[via%len(r.gateways)].queue <- queued{&e, due, answer}:
+		case r.gateways[via%len(r.gateways)].queue <- queued{&e, due, func(receipt chain.Receipt) { answer <- receipt }}:
 		case <-ctx.Done():
 		}
 		select {
@@ -49,6 +51,30 @@ func (r *loader) throughGateway(ctx context.Context, via int, e chain.Envelope, 
 		}
 	}
 	return chain.Receipt{}
+}
+
+// goesStraight reports whether a request has nothing to wait for, and no other way to go than through a gateway.
+func (r *loader) goesStraight(q *request) bool {
+	return q.mixed && len(r.gateways) > 0 && r.crowd == nil && !r.director.author.AwaitsKernel
+}
+
+// sendStraight is send for such a request. It needs a goroutine only if the ledger is busy.
+func (r *loader) sendStraight(ctx context.Context, d dispatch, due time.Time) {
+	a, e, via := reply{dispatch: d, due: due, late: time.Since(due)}, r.sign(d), int(d.salt)
+	answer := func(receipt chain.Receipt) {
+		if receipt.Reason != chain.Busy {
+			r.report(ctx, a, receipt)
+			return
+		}
+		r.senders.Go(func() {
+			wait.For(ctx, r.blockTime/2)
+			r.report(ctx, a, r.throughGateway(ctx, via, e, time.Now()))
+		})
+	}
+	select {
+	case r.gateways[via%len(r.gateways)].queue <- queued{&e, due, answer}:
+	case <-ctx.Done():
+	}
 }
 
 // gather makes batches until ctx ends. None waits for the answer to another.
@@ -90,6 +116,6 @@ func (r *loader) sendBatch(ctx context.Context, c *client.Client, batch []queued
 		if undecided && receipts[i].Reason == chain.OK && receipts[i].Height == 0 {
 			receipts[i].Reason = chain.Busy // It is sent again.
 		}
-		q.answer <- receipts[i]
+		q.answer(receipts[i])
 	}
 }

@@ -83,7 +83,7 @@ func (m *mixer) take() *request {
 	m.at += time.Duration(float64(m.end-m.at) * (1 - math.Pow(m.draws.Float64(), 1/float64(m.left))))
 	m.left--
 	m.next = m.drawMove()
-	m.next.due, m.next.epoch = m.at, m.phase
+	m.next.due, m.next.epoch, m.next.mixed = m.at, m.phase, true
 	return taken
 }
 

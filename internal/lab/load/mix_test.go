@@ -1,6 +1,7 @@
 package load
 
 import (
+	"crypto/ed25519"
 	"math"
 	"testing"
 	"time"
@@ -89,4 +90,28 @@ func TestOneSlowMinuteSetsTheP99(t *testing.T) {
 	if got := m.worstP99(); got != 2010*time.Millisecond {
 		t.Errorf("the p99 is %v", got)
 	}
+}
+
+func TestAQuickSignatureIsAPlainOne(t *testing.T) {
+	for user := range 50 {
+		key := chain.KeyOf(Secret(1, user))
+		e := signQuickly(chain.Envelope{Salt: uint64(user) * 99, Moves: []chain.Move{chain.Transfer{Amount: 1}}}, keySeed(1, user), key)
+		if _, reason := chain.Open(e.Encode(), chain.ID{}); reason != chain.OK || !ed25519.Verify(key[:], e.ToSign(), e.Signature[:]) {
+			t.Fatalf("that of user %d is not valid: %v", user, reason)
+		}
+	}
+}
+
+func BenchmarkSign(b *testing.B) {
+	e, key := chain.Envelope{Moves: []chain.Move{chain.Transfer{Amount: 1}}}, chain.KeyOf(Secret(1, 0))
+	b.Run("plain", func(b *testing.B) {
+		for b.Loop() {
+			e.Sign(append(keySeed(1, 0), key[:]...))
+		}
+	})
+	b.Run("quick", func(b *testing.B) {
+		for b.Loop() {
+			signQuickly(e, keySeed(1, 0), key)
+		}
+	})
 }

@@ -45,6 +45,7 @@ type request struct {
 	original     *request // that a replay copies, or whose payout is asked for again
 	collectTwice bool
 	epoch        int      // of the script, counting from 1, or 0 if it is outside the script
+	mixed        bool     // it is of the mix
 	fast         bool     // it is for sale
 	named        bool     // it has a reference
 	spend        *request // with which a cheat empties its account, once it has its quotes

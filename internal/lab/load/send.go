@@ -379,7 +379,10 @@ func (r *loader) keepSchedule(epoch int, t *tally) {
 func (r *loader) launch(ctx context.Context, batch []dispatch) {
 	began, sends := time.Now(), make([]sending, len(batch))
 	for i, d := range batch {
-		sends[i] = sending{dispatch: d, earlier: r.inFlight[d.from], answered: make(chan struct{})}
+		if sends[i].dispatch = d; r.goesStraight(d.request) {
+			continue
+		}
+		sends[i].earlier, sends[i].answered = r.inFlight[d.from], make(chan struct{})
 		if d.role != overdraft {
 			r.inFlight[d.from] = sends[i].answered
 		}
@@ -393,22 +396,30 @@ func (r *loader) launch(ctx context.Context, batch []dispatch) {
 	for first := range signers {
 		r.senders.Go(func() {
 			for i := first; i < len(sends) && ctx.Err() == nil; i += signers {
-				r.signed(&sends[i])
+				if sends[i].answered != nil {
+					r.signed(&sends[i])
+				}
 			}
 		})
 	}
 	// Every one of them runs, even once ctx has ended, since others may be waiting for it.
 	r.senders.Go(func() {
 		for i := range sends {
-			due := released.Add(sends[i].after)
-			if early := time.Until(due); early > 0 {
+			due, straight := released.Add(sends[i].after), sends[i].answered == nil
+			if early := time.Until(due); early > 0 && straight {
+				wait.For(ctx, early+straightSlack)
+			} else if early > 0 {
 				wait.For(ctx, early)
 			}
 			if sends[i].due > r.clock.Elapsed() { // A clock that goes by ticks may have stood still.
 				r.clock.Await(ctx, sends[i].due)
 				due = time.Now()
 			}
-			r.senders.Go(func() { r.send(ctx, &sends[i], due) })
+			if straight {
+				r.sendStraight(ctx, sends[i].dispatch, due)
+			} else {
+				r.senders.Go(func() { r.send(ctx, &sends[i], due) })
+			}
 		}
 	})
 }
