@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/binary"
 	"flag"
 	"log/slog"
 	"math"
@@ -25,12 +26,14 @@ import (
 )
 
 // BenchmarkAWipeUnderTheKernel times a validator from an empty disk until it has answered 3,184 lies, and then has it win.
-// Every table and the heap are full of random numbers, and two unrecorded epochs fill the guard. The calls come as late as it allows.
+// Every table and the heap are full of random numbers, and three unrecorded epochs fill the guard. The calls come as late as it allows.
 // The links are those of BenchmarkAWipe.
 func BenchmarkAWipeUnderTheKernel(b *testing.B) {
 	for _, name := range []string{"additions", hostile.Slowest, "scattered-stores-undone"} {
 		b.Run(name, func(b *testing.B) {
-			w := newKernelWipe(b, name)
+			c := chain.ReferenceContinuous().WithKernel()
+			c.CloseBlocks, c.ReservedWithdrawals = c.EpochBlocks, 4096 // These let few epochs fill the guard, in fewer blocks.
+			w := newKernelWipe(b, c, name, true)
 			d := Defence{Workload: Workload{Bits: 32, Seed: 1}, Lies: int((w.constants.Seats - 1) * w.constants.ClaimQuota), Cores: 8}
 			w.must(w.recruit(b.Context(), d, w.fillGuard()))
 			r := DefendReport{Lies: d.Lies}
@@ -66,11 +69,10 @@ type kernelWipe struct {
 	app hostile.Deployed
 }
 
-// newKernelWipe's constants are a new chain's, but for two that let an epoch fill the guard in fewer blocks.
-func newKernelWipe(b *testing.B, name string) *kernelWipe {
+// newKernelWipe starts a chain from the largest state. Unless its accounts have random assets, they all hold dollars and can pay each other.
+func newKernelWipe(b *testing.B, c chain.Constants, name string, randomAssets bool) *kernelWipe {
 	w := &kernelWipe{wipe: wipe{B: b, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}}
-	w.constants = chain.ReferenceContinuous().WithKernel()
-	w.constants.CloseBlocks, w.constants.ReservedWithdrawals = w.constants.EpochBlocks, 4096
+	w.constants = c
 	balances := make([]uint64, wipeAccounts)
 	for i := range balances {
 		balances[i] = w.Uint64N(1 << 40)
@@ -79,7 +81,7 @@ func newKernelWipe(b *testing.B, name string) *kernelWipe {
 	w.must(err)
 	w.app, err = app.Deploy(b.Context(), w.Rand, balances)
 	w.must(err)
-	for i := range chain.MaxEpochMessages + chain.MaxUnrecordedBytes/4*3/abi.MessageSize {
+	for i := range chain.MaxEpochMessages + chain.MaxEpochDeposits {
 		m := chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance, From: w.someone(), To: w.someone(), Amount: w.Uint64()}
 		if i >= chain.MaxEpochMessages {
 			m.Kind, m.Amount = abi.Deposit, w.Uint64N(1<<38)
@@ -88,6 +90,13 @@ func newKernelWipe(b *testing.B, name string) *kernelWipe {
 	}
 	w.app.Start, _, err = w.app.Execute(b.Context())
 	w.must(err)
+	if randomAssets {
+		var assets []byte
+		for range wipeAccounts {
+			assets = binary.LittleEndian.AppendUint16(assets, uint16(w.IntN(512)))
+		}
+		w.app.Start.Write(abi.AssetOf, assets)
+	}
 	g, err := genesisWith(w.constants, guest.Kernel(), w.app.Epoch, wipeAccounts)
 	w.must(err)
 	l, err := sparring.New(g)
@@ -99,7 +108,7 @@ func newKernelWipe(b *testing.B, name string) *kernelWipe {
 	return w
 }
 
-// fillGuard has the first epoch confirmed and paid, and returns the second, which has just closed.
+// fillGuard has two epochs confirmed and paid, and returns the third, which has just closed.
 func (w *kernelWipe) fillGuard() machine.Epoch {
 	l, e := w.wipe.ledger, w.app.Epoch
 	var inbox []chain.Hash
@@ -115,43 +124,77 @@ func (w *kernelWipe) fillGuard() machine.Epoch {
 	}
 	overdraft := func() chain.Move { return chain.Withdraw{To: keyOf(w.someone()), Amount: w.Uint64()} }
 
-	// The ledger gives this the number 1. The kernel has an application with that number, and keeps it.
-	w.offer(1, func() chain.Move {
-		return chain.Deploy{Image: string(samples.Loop()), Room: chain.Room{MaxFee: math.MaxUint64}}
-	})
-	for commit(); w.wipe.closed < 1; commit() {
-		w.offer(16_384, overdraft)
-	}
-	p := sparring.Start(w.Context(), w.options)
-	w.must(w.awaitBacking(w.Context(), p))
-	for ; !w.paid(); commit() {
-		_, err := l.Ask(w.Context())
+	w.deploy()
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		for commit(); w.wipe.closed < epoch; commit() {
+			w.offer(16_384, func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: w.Uint64()} })
+		}
+		p := sparring.Start(w.Context(), w.options)
+		w.must(w.awaitBacking(w.Context(), p))
+		for ; !w.paid(); commit() {
+			_, err := l.Ask(w.Context())
+			w.must(err)
+		}
+		w.must(p.Stop())
+		var err error
+		e.Start, _, err = e.Execute(w.Context())
 		w.must(err)
 	}
-	w.must(p.Stop())
-	var err error
-	e.Start, _, err = e.Execute(w.Context())
-	w.must(err)
-
-	var id chain.AppID
-	l.Look(func(l *ledger.Ledger) { id = l.ApplicationAt(1).ID })
-	call := func() chain.Move {
-		m := w.app.Call(w.Rand)
-		return chain.Call{App: id, Allowance: m.Allowance, Argument: m.Seed, Limit: m.Amount}
-	}
-	const roomForCalls = 1 << 19
-	for ; w.packed < chain.MaxUnrecordedBytes/4*3-roomForCalls; commit() {
-		w.offer(8192, overdraft)
-	}
-	for ; w.wipe.steps+uint64(2*w.app.Fuel) < w.constants.FuelSteps(); commit() {
+	for ; w.wipe.steps+uint64(2*w.app.Fuel) < w.constants.FuelSteps() && 8*w.packed+uint64(w.app.Fuel) < chain.CommonWeight; commit() {
 		l.Drain()
-		w.offer(int(w.constants.BlockSteps)/int(w.app.Fuel), call)
+		w.offer(int(w.constants.BlockSteps)/int(w.app.Fuel), w.call)
 	}
-	for ; w.wipe.closed < 2; commit() {
+	for ; w.wipe.closed < 3; commit() {
 		l.Drain()
 		w.offer(int(w.constants.ReservedWithdrawals), overdraft)
 	}
 	return e
+}
+
+// deploy has the ledger give an application the number 1. The kernel has one with that number already, and keeps it.
+func (w *kernelWipe) deploy() {
+	w.offer(1, func() chain.Move {
+		return chain.Deploy{Image: string(samples.Loop()), Room: chain.Room{MaxFee: math.MaxUint64}}
+	})
+}
+
+func (w *kernelWipe) call() chain.Move {
+	var id chain.AppID
+	w.wipe.ledger.Look(func(l *ledger.Ledger) { id = l.ApplicationAt(1).ID })
+	m := w.app.Call(w.Rand)
+	return chain.Call{App: id, Allowance: m.Allowance, Argument: m.Seed, Limit: m.Amount}
+}
+
+// BenchmarkAWipeAtThePeak is BenchmarkAWipe at the default constants, with the largest state. As many epochs are pending as
+// the budgets allow, and every block has taken all that the guard gave it.
+func BenchmarkAWipeAtThePeak(b *testing.B) {
+	c := chain.ReferenceContinuous().WithKernel()
+	play := func(w *kernelWipe, offer func()) {
+		w.deploy()
+		for range (c.Bounds().PendingEpochs - 1) * c.PipelineTicks {
+			w.commit()
+			w.wipe.ledger.Drain()
+			offer()
+		}
+		w.wipe.ledger.Drain()
+		w.time()
+	}
+	// This is the longest download.
+	b.Run("random", func(b *testing.B) {
+		w := newKernelWipe(b, c, "additions", true)
+		play(w, func() {
+			w.offer(512, func() chain.Move { return chain.Withdraw{To: keyOf(w.someone()), Amount: w.Uint64()} })
+			w.offer(17_000, func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: w.Uint64()} })
+		})
+	})
+	// This takes the most memory. The messages are light, and each epoch changes every tile of the balances and the heap.
+	b.Run("spread", func(b *testing.B) {
+		w := newKernelWipe(b, c, "scattered-stores", false)
+		play(w, func() {
+			w.offer(max(int(c.BlockFuel/2)/int(w.app.Fuel), 1), w.call)
+			w.offer(26_000, func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: 1} })
+		})
+	})
 }
 
 var blockSteps = flag.Uint64("block_steps", chain.ReferenceContinuous().WithKernel().BlockSteps, "the fuel in BenchmarkTheWorstBlock")

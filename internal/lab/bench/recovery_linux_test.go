@@ -46,9 +46,9 @@ func BenchmarkAWipe(b *testing.B) {
 		}
 		w.time()
 	})
-	// Both of the guard's limits are reached, with the calls as late as it allows. These constants only let that happen sooner.
+	// Both limits of edition 4's guard are reached, with the calls as late as it allows. These constants only let that happen sooner.
 	b.Run("guard", func(b *testing.B) {
-		c := chain.ReferenceContinuous()
+		c := chain.ReferenceContinuousOf(chain.ProgressRules)
 		c.EpochBlocks, c.ReservedWithdrawals = 60, 16_384
 		w := newWipe(b, c)
 		overdraft := func() chain.Move { return chain.Withdraw{To: keyOf(w.someone()), Amount: w.Uint64()} }
@@ -145,9 +145,8 @@ func (w *wipe) offer(n int, move func() chain.Move) {
 func (w *wipe) commit() *chain.Block {
 	b, err := w.ledger.Commit()
 	w.must(err)
-	for _, m := range b.Outcome.Messages {
-		w.packed, w.steps, w.open = w.packed+chain.PackedSize(m.Kind), w.steps+uint64(m.Allowance), true
-	}
+	w.open = w.open || len(b.Outcome.Messages) > 0
+	w.ledger.Look(func(l *ledger.Ledger) { w.packed, w.steps = l.Unrecorded() })
 	if c := b.Outcome.Closed; c != nil {
 		w.closed, w.open = c.Epoch, false
 	}
@@ -178,8 +177,10 @@ func (w *wipe) time() {
 		w.commit()
 	}
 	config, bytes, lastPart := w.thinLinks()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	validator.LimitProcess(min(8, runtime.GOMAXPROCS(0)), 0)
 	debug.FreeOSMemory()
-	idle, spent, began := liveMiB(), cpuSeconds(), time.Now()
+	idle, harness, peak, spent, began := liveMiB(), residentMiB(), watchResident(), cpuSeconds(), time.Now()
 	p := sparring.Start(w.Context(), validator.Options{Seat: config, Disk: cache.Dir(w.TempDir()), Cores: min(8, runtime.GOMAXPROCS(0)), Log: slog.New(slog.DiscardHandler)})
 	for w.ledger.BackedTo() < w.closed {
 		time.Sleep(10 * time.Millisecond)
@@ -191,6 +192,8 @@ func (w *wipe) time() {
 	w.ReportMetric(float64(w.packed)/(1<<20), "guarded-MiB")
 	w.ReportMetric(float64(w.steps), "guarded-steps")
 	w.ReportMetric(float64(liveMiB()-idle), "live-MiB")
+	w.ReportMetric(peak()-harness, "peak-MiB")
+	w.Logf("It backed every epoch after %v.", time.Since(began))
 	w.payAll()
 	w.must(p.Stop())
 }
