@@ -36,6 +36,8 @@ const (
 	LedgerSubmitProcedure = "/kestrel.v1.Ledger/Submit"
 	// LedgerSubmitBatchProcedure is the fully-qualified name of the Ledger's SubmitBatch RPC.
 	LedgerSubmitBatchProcedure = "/kestrel.v1.Ledger/SubmitBatch"
+	// LedgerSubmitEachProcedure is the fully-qualified name of the Ledger's SubmitEach RPC.
+	LedgerSubmitEachProcedure = "/kestrel.v1.Ledger/SubmitEach"
 	// LedgerFollowProcedure is the fully-qualified name of the Ledger's Follow RPC.
 	LedgerFollowProcedure = "/kestrel.v1.Ledger/Follow"
 	// LedgerStatusProcedure is the fully-qualified name of the Ledger's Status RPC.
@@ -83,6 +85,9 @@ type LedgerClient interface {
 	// SubmitBatch is Submit for up to 256 envelopes, each of one user's move. It answers when
 	// all are decided. They are decided apart and in any order, so a bad one refuses only itself.
 	SubmitBatch(context.Context, *SubmitBatchRequest) (*SubmitBatchResponse, error)
+	// SubmitEach is SubmitBatch, but streams the answers as blocks decide them, so that none waits for a slower move.
+	// Each envelope is answered once. If the stream fails, the answers so far hold; send the other envelopes again.
+	SubmitEach(context.Context, *SubmitBatchRequest) (*connect.ServerStreamForClient[SubmitEachResponse], error)
 	// Follow streams every block from a height on. Between blocks it sends
 	// heartbeats, but only while the replica is in touch with a leader.
 	Follow(context.Context, *FollowRequest) (*connect.ServerStreamForClient[FollowResponse], error)
@@ -145,6 +150,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			httpClient,
 			baseURL+LedgerSubmitBatchProcedure,
 			connect.WithSchema(ledgerMethods.ByName("SubmitBatch")),
+			connect.WithClientOptions(opts...),
+		),
+		submitEach: connect.NewClient[SubmitBatchRequest, SubmitEachResponse](
+			httpClient,
+			baseURL+LedgerSubmitEachProcedure,
+			connect.WithSchema(ledgerMethods.ByName("SubmitEach")),
 			connect.WithClientOptions(opts...),
 		),
 		follow: connect.NewClient[FollowRequest, FollowResponse](
@@ -262,6 +273,7 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 type ledgerClient struct {
 	submit      *connect.Client[SubmitRequest, SubmitResponse]
 	submitBatch *connect.Client[SubmitBatchRequest, SubmitBatchResponse]
+	submitEach  *connect.Client[SubmitBatchRequest, SubmitEachResponse]
 	follow      *connect.Client[FollowRequest, FollowResponse]
 	status      *connect.Client[StatusRequest, StatusResponse]
 	replica     *connect.Client[ReplicaRequest, ReplicaResponse]
@@ -298,6 +310,11 @@ func (c *ledgerClient) SubmitBatch(ctx context.Context, req *SubmitBatchRequest)
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// SubmitEach calls kestrel.v1.Ledger.SubmitEach.
+func (c *ledgerClient) SubmitEach(ctx context.Context, req *SubmitBatchRequest) (*connect.ServerStreamForClient[SubmitEachResponse], error) {
+	return c.submitEach.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Follow calls kestrel.v1.Ledger.Follow.
@@ -467,6 +484,9 @@ type LedgerHandler interface {
 	// SubmitBatch is Submit for up to 256 envelopes, each of one user's move. It answers when
 	// all are decided. They are decided apart and in any order, so a bad one refuses only itself.
 	SubmitBatch(context.Context, *SubmitBatchRequest) (*SubmitBatchResponse, error)
+	// SubmitEach is SubmitBatch, but streams the answers as blocks decide them, so that none waits for a slower move.
+	// Each envelope is answered once. If the stream fails, the answers so far hold; send the other envelopes again.
+	SubmitEach(context.Context, *SubmitBatchRequest, *connect.ServerStream[SubmitEachResponse]) error
 	// Follow streams every block from a height on. Between blocks it sends
 	// heartbeats, but only while the replica is in touch with a leader.
 	Follow(context.Context, *FollowRequest, *connect.ServerStream[FollowResponse]) error
@@ -525,6 +545,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		LedgerSubmitBatchProcedure,
 		svc.SubmitBatch,
 		connect.WithSchema(ledgerMethods.ByName("SubmitBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerSubmitEachHandler := connect.NewServerStreamHandlerSimple(
+		LedgerSubmitEachProcedure,
+		svc.SubmitEach,
+		connect.WithSchema(ledgerMethods.ByName("SubmitEach")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerFollowHandler := connect.NewServerStreamHandlerSimple(
@@ -641,6 +667,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerSubmitHandler.ServeHTTP(w, r)
 		case LedgerSubmitBatchProcedure:
 			ledgerSubmitBatchHandler.ServeHTTP(w, r)
+		case LedgerSubmitEachProcedure:
+			ledgerSubmitEachHandler.ServeHTTP(w, r)
 		case LedgerFollowProcedure:
 			ledgerFollowHandler.ServeHTTP(w, r)
 		case LedgerStatusProcedure:
@@ -692,6 +720,10 @@ func (UnimplementedLedgerHandler) Submit(context.Context, *SubmitRequest) (*Subm
 
 func (UnimplementedLedgerHandler) SubmitBatch(context.Context, *SubmitBatchRequest) (*SubmitBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.SubmitBatch is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) SubmitEach(context.Context, *SubmitBatchRequest, *connect.ServerStream[SubmitEachResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.SubmitEach is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Follow(context.Context, *FollowRequest, *connect.ServerStream[FollowResponse]) error {

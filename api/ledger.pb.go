@@ -25,11 +25,12 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\n" +
-	"kestrel.v1\x1a\x15ledger_accounts.proto\x1a\x13ledger_assets.proto\x1a\x12ledger_chain.proto\x1a\x13ledger_common.proto\x1a\x13ledger_epochs.proto\x1a\x11ledger_feed.proto\x1a\x12ledger_moves.proto\x1a\x15ledger_receipts.proto\x1a\x14ledger_replica.proto\x1a\x18ledger_withdrawals.proto2\xc2\n" +
-	"\n" +
+	"kestrel.v1\x1a\x15ledger_accounts.proto\x1a\x13ledger_assets.proto\x1a\x12ledger_chain.proto\x1a\x13ledger_common.proto\x1a\x13ledger_epochs.proto\x1a\x11ledger_feed.proto\x1a\x12ledger_moves.proto\x1a\x15ledger_receipts.proto\x1a\x14ledger_replica.proto\x1a\x18ledger_withdrawals.proto2\x92\v\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
-	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12A\n" +
+	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12N\n" +
+	"\n" +
+	"SubmitEach\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1e.kestrel.v1.SubmitEachResponse0\x01\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12B\n" +
 	"\aReplica\x12\x1a.kestrel.v1.ReplicaRequest\x1a\x1b.kestrel.v1.ReplicaResponse\x12B\n" +
@@ -73,68 +74,71 @@ var file_ledger_proto_goTypes = []any{
 	(*RatesRequest)(nil),        // 19: kestrel.v1.RatesRequest
 	(*SubmitResponse)(nil),      // 20: kestrel.v1.SubmitResponse
 	(*SubmitBatchResponse)(nil), // 21: kestrel.v1.SubmitBatchResponse
-	(*FollowResponse)(nil),      // 22: kestrel.v1.FollowResponse
-	(*StatusResponse)(nil),      // 23: kestrel.v1.StatusResponse
-	(*ReplicaResponse)(nil),     // 24: kestrel.v1.ReplicaResponse
-	(*AccountResponse)(nil),     // 25: kestrel.v1.AccountResponse
-	(*ApplicationResponse)(nil), // 26: kestrel.v1.ApplicationResponse
-	(*AssetsResponse)(nil),      // 27: kestrel.v1.AssetsResponse
-	(*SeatsResponse)(nil),       // 28: kestrel.v1.SeatsResponse
-	(*DebtsResponse)(nil),       // 29: kestrel.v1.DebtsResponse
-	(*EpochResponse)(nil),       // 30: kestrel.v1.EpochResponse
-	(*GameResponse)(nil),        // 31: kestrel.v1.GameResponse
-	(*MoveResponse)(nil),        // 32: kestrel.v1.MoveResponse
-	(*LookupResponse)(nil),      // 33: kestrel.v1.LookupResponse
-	(*WithdrawalResponse)(nil),  // 34: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsResponse)(nil), // 35: kestrel.v1.WithdrawalsResponse
-	(*FeedResponse)(nil),        // 36: kestrel.v1.FeedResponse
-	(*HistoryResponse)(nil),     // 37: kestrel.v1.HistoryResponse
-	(*AttestResponse)(nil),      // 38: kestrel.v1.AttestResponse
-	(*RatesResponse)(nil),       // 39: kestrel.v1.RatesResponse
+	(*SubmitEachResponse)(nil),  // 22: kestrel.v1.SubmitEachResponse
+	(*FollowResponse)(nil),      // 23: kestrel.v1.FollowResponse
+	(*StatusResponse)(nil),      // 24: kestrel.v1.StatusResponse
+	(*ReplicaResponse)(nil),     // 25: kestrel.v1.ReplicaResponse
+	(*AccountResponse)(nil),     // 26: kestrel.v1.AccountResponse
+	(*ApplicationResponse)(nil), // 27: kestrel.v1.ApplicationResponse
+	(*AssetsResponse)(nil),      // 28: kestrel.v1.AssetsResponse
+	(*SeatsResponse)(nil),       // 29: kestrel.v1.SeatsResponse
+	(*DebtsResponse)(nil),       // 30: kestrel.v1.DebtsResponse
+	(*EpochResponse)(nil),       // 31: kestrel.v1.EpochResponse
+	(*GameResponse)(nil),        // 32: kestrel.v1.GameResponse
+	(*MoveResponse)(nil),        // 33: kestrel.v1.MoveResponse
+	(*LookupResponse)(nil),      // 34: kestrel.v1.LookupResponse
+	(*WithdrawalResponse)(nil),  // 35: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsResponse)(nil), // 36: kestrel.v1.WithdrawalsResponse
+	(*FeedResponse)(nil),        // 37: kestrel.v1.FeedResponse
+	(*HistoryResponse)(nil),     // 38: kestrel.v1.HistoryResponse
+	(*AttestResponse)(nil),      // 39: kestrel.v1.AttestResponse
+	(*RatesResponse)(nil),       // 40: kestrel.v1.RatesResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
 	1,  // 1: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	2,  // 2: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	3,  // 3: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	4,  // 4: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	5,  // 5: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	6,  // 6: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
-	7,  // 7: kestrel.v1.Ledger.Assets:input_type -> kestrel.v1.AssetsRequest
-	8,  // 8: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	9,  // 9: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
-	10, // 10: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	11, // 11: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	12, // 12: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	13, // 13: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	14, // 14: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	15, // 15: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	16, // 16: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	17, // 17: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	18, // 18: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	19, // 19: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	20, // 20: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	21, // 21: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	22, // 22: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	23, // 23: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	24, // 24: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	25, // 25: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	26, // 26: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
-	27, // 27: kestrel.v1.Ledger.Assets:output_type -> kestrel.v1.AssetsResponse
-	28, // 28: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	29, // 29: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
-	30, // 30: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	31, // 31: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	32, // 32: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	33, // 33: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	34, // 34: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	35, // 35: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	36, // 36: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	37, // 37: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	38, // 38: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	39, // 39: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	20, // [20:40] is the sub-list for method output_type
-	0,  // [0:20] is the sub-list for method input_type
+	1,  // 2: kestrel.v1.Ledger.SubmitEach:input_type -> kestrel.v1.SubmitBatchRequest
+	2,  // 3: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	3,  // 4: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	4,  // 5: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	5,  // 6: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	6,  // 7: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
+	7,  // 8: kestrel.v1.Ledger.Assets:input_type -> kestrel.v1.AssetsRequest
+	8,  // 9: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	9,  // 10: kestrel.v1.Ledger.Debts:input_type -> kestrel.v1.DebtsRequest
+	10, // 11: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	11, // 12: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	12, // 13: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	13, // 14: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	14, // 15: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	15, // 16: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	16, // 17: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	17, // 18: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	18, // 19: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	19, // 20: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	20, // 21: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	21, // 22: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	22, // 23: kestrel.v1.Ledger.SubmitEach:output_type -> kestrel.v1.SubmitEachResponse
+	23, // 24: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	24, // 25: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	25, // 26: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	26, // 27: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	27, // 28: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	28, // 29: kestrel.v1.Ledger.Assets:output_type -> kestrel.v1.AssetsResponse
+	29, // 30: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	30, // 31: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
+	31, // 32: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	32, // 33: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	33, // 34: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	34, // 35: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	35, // 36: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	36, // 37: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	37, // 38: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	38, // 39: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	39, // 40: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	40, // 41: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	21, // [21:42] is the sub-list for method output_type
+	0,  // [0:21] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

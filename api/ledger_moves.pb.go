@@ -229,6 +229,60 @@ func (x *SubmitBatchResponse) GetAnswers() []*SubmitResponse {
 	return nil
 }
 
+type SubmitEachResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The places in the request of the envelopes that are now answered, counting from 0.
+	Places []uint32 `protobuf:"varint,1,rep,packed,name=places,proto3" json:"places,omitempty"`
+	// One for each of those.
+	Answers       []*SubmitResponse `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitEachResponse) Reset() {
+	*x = SubmitEachResponse{}
+	mi := &file_ledger_moves_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitEachResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitEachResponse) ProtoMessage() {}
+
+func (x *SubmitEachResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_moves_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitEachResponse.ProtoReflect.Descriptor instead.
+func (*SubmitEachResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_moves_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SubmitEachResponse) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *SubmitEachResponse) GetAnswers() []*SubmitResponse {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the move that was sent, unless the same payment was saved under its reference with
@@ -247,7 +301,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_moves_proto_msgTypes[4]
+	mi := &file_ledger_moves_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +313,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[4]
+	mi := &file_ledger_moves_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +326,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{4}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetId() string {
@@ -319,7 +373,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_moves_proto_msgTypes[5]
+	mi := &file_ledger_moves_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +385,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[5]
+	mi := &file_ledger_moves_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +398,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{5}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -387,7 +441,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_moves_proto_msgTypes[6]
+	mi := &file_ledger_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +453,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[6]
+	mi := &file_ledger_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +466,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{6}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -443,7 +497,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ledger_moves_proto_msgTypes[7]
+	mi := &file_ledger_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +509,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[7]
+	mi := &file_ledger_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +522,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{7}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupRequest) GetSender() string {
@@ -519,7 +573,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ledger_moves_proto_msgTypes[8]
+	mi := &file_ledger_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +585,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[8]
+	mi := &file_ledger_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +598,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{8}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -641,7 +695,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_moves_proto_msgTypes[9]
+	mi := &file_ledger_moves_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +707,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[9]
+	mi := &file_ledger_moves_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +720,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{9}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Move) GetId() string {
@@ -865,7 +919,7 @@ type Refund struct {
 
 func (x *Refund) Reset() {
 	*x = Refund{}
-	mi := &file_ledger_moves_proto_msgTypes[10]
+	mi := &file_ledger_moves_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +931,7 @@ func (x *Refund) String() string {
 func (*Refund) ProtoMessage() {}
 
 func (x *Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[10]
+	mi := &file_ledger_moves_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +944,7 @@ func (x *Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refund.ProtoReflect.Descriptor instead.
 func (*Refund) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{10}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refund) GetAt() *Moment {
@@ -922,7 +976,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_moves_proto_msgTypes[11]
+	mi := &file_ledger_moves_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +988,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[11]
+	mi := &file_ledger_moves_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1001,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{11}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{12}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -974,7 +1028,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_moves_proto_msgTypes[12]
+	mi := &file_ledger_moves_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1040,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_moves_proto_msgTypes[12]
+	mi := &file_ledger_moves_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1053,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_moves_proto_rawDescGZIP(), []int{12}
+	return file_ledger_moves_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -1060,7 +1114,10 @@ const file_ledger_moves_proto_rawDesc = "" +
 	"\x12SubmitBatchRequest\x12\x1c\n" +
 	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"K\n" +
 	"\x13SubmitBatchResponse\x124\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1a.kestrel.v1.SubmitResponseR\aanswers\"]\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.kestrel.v1.SubmitResponseR\aanswers\"b\n" +
+	"\x12SubmitEachResponse\x12\x16\n" +
+	"\x06places\x18\x01 \x03(\rR\x06places\x124\n" +
+	"\aanswers\x18\x02 \x03(\v2\x1a.kestrel.v1.SubmitResponseR\aanswers\"]\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -1152,46 +1209,48 @@ func file_ledger_moves_proto_rawDescGZIP() []byte {
 	return file_ledger_moves_proto_rawDescData
 }
 
-var file_ledger_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ledger_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ledger_moves_proto_goTypes = []any{
 	(*SubmitRequest)(nil),       // 0: kestrel.v1.SubmitRequest
 	(*SubmitResponse)(nil),      // 1: kestrel.v1.SubmitResponse
 	(*SubmitBatchRequest)(nil),  // 2: kestrel.v1.SubmitBatchRequest
 	(*SubmitBatchResponse)(nil), // 3: kestrel.v1.SubmitBatchResponse
-	(*Receipt)(nil),             // 4: kestrel.v1.Receipt
-	(*MoveRequest)(nil),         // 5: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),        // 6: kestrel.v1.MoveResponse
-	(*LookupRequest)(nil),       // 7: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),      // 8: kestrel.v1.LookupResponse
-	(*Move)(nil),                // 9: kestrel.v1.Move
-	(*Refund)(nil),              // 10: kestrel.v1.Refund
-	(*RatesRequest)(nil),        // 11: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),       // 12: kestrel.v1.RatesResponse
-	nil,                         // 13: kestrel.v1.LookupResponse.ReplacedEntry
-	(*Denomination)(nil),        // 14: kestrel.v1.Denomination
-	(*Moment)(nil),              // 15: kestrel.v1.Moment
-	(*MessageID)(nil),           // 16: kestrel.v1.MessageID
-	(*Withdrawal)(nil),          // 17: kestrel.v1.Withdrawal
+	(*SubmitEachResponse)(nil),  // 4: kestrel.v1.SubmitEachResponse
+	(*Receipt)(nil),             // 5: kestrel.v1.Receipt
+	(*MoveRequest)(nil),         // 6: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),        // 7: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),       // 8: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),      // 9: kestrel.v1.LookupResponse
+	(*Move)(nil),                // 10: kestrel.v1.Move
+	(*Refund)(nil),              // 11: kestrel.v1.Refund
+	(*RatesRequest)(nil),        // 12: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),       // 13: kestrel.v1.RatesResponse
+	nil,                         // 14: kestrel.v1.LookupResponse.ReplacedEntry
+	(*Denomination)(nil),        // 15: kestrel.v1.Denomination
+	(*Moment)(nil),              // 16: kestrel.v1.Moment
+	(*MessageID)(nil),           // 17: kestrel.v1.MessageID
+	(*Withdrawal)(nil),          // 18: kestrel.v1.Withdrawal
 }
 var file_ledger_moves_proto_depIdxs = []int32{
-	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
+	5,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	1,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	9,  // 2: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	9,  // 3: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	13, // 4: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
-	14, // 5: kestrel.v1.LookupResponse.asset:type_name -> kestrel.v1.Denomination
-	15, // 6: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	16, // 7: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	17, // 8: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	10, // 9: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	14, // 10: kestrel.v1.Move.asset:type_name -> kestrel.v1.Denomination
-	14, // 11: kestrel.v1.Move.payee_asset:type_name -> kestrel.v1.Denomination
-	15, // 12: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 2: kestrel.v1.SubmitEachResponse.answers:type_name -> kestrel.v1.SubmitResponse
+	10, // 3: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	10, // 4: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	14, // 5: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
+	15, // 6: kestrel.v1.LookupResponse.asset:type_name -> kestrel.v1.Denomination
+	16, // 7: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	17, // 8: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	18, // 9: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	11, // 10: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	15, // 11: kestrel.v1.Move.asset:type_name -> kestrel.v1.Denomination
+	15, // 12: kestrel.v1.Move.payee_asset:type_name -> kestrel.v1.Denomination
+	16, // 13: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ledger_moves_proto_init() }
@@ -1207,7 +1266,7 @@ func file_ledger_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_moves_proto_rawDesc), len(file_ledger_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

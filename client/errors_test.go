@@ -106,3 +106,24 @@ func TestABatchIsSavedOrRefusedWhateverItsSize(t *testing.T) { // bug 2057
 		t.Errorf("a query of 100 KiB gives %v", err)
 	}
 }
+
+func TestAStreamedBatchIsAnsweredByAReplicaOfAnEarlierRelease(t *testing.T) {
+	_, handler := api.NewLedgerHandler(&market{})
+	ctx, c := briefly(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.LedgerSubmitEachProcedure {
+			http.NotFound(w, r)
+		} else {
+			handler.ServeHTTP(w, r)
+		}
+	}), (*httptest.Server).Start)
+	batch := []chain.Envelope{{Moves: []chain.Move{chain.Withdraw{Amount: 1}}}, {Moves: []chain.Move{chain.Withdraw{Amount: 2}}}}
+	var saved []int
+	err := c.SubmitEach(ctx, batch, func(i int, r chain.Receipt) {
+		if r.Saved() && r.ID == client.OrderOf(batch[i]).ID() {
+			saved = append(saved, i)
+		}
+	})
+	if err != nil || !slices.Equal(saved, []int{0, 1}) {
+		t.Errorf("it saves %v, and ends with %v", saved, err)
+	}
+}

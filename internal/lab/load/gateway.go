@@ -106,16 +106,22 @@ func (r *loader) sendBatch(ctx context.Context, c *client.Client, batch []queued
 		envelopes[i], due[i] = *q.envelope, q.due
 	}
 	// The client waits out every fault, so an error is a wrong answer. Only a replay can be older than the retention.
-	receipts, err := r.writer.SubmitBatch(ctx, c, envelopes, due)
-	undecided := errors.Is(err, client.ErrUndecided)
-	if err != nil && !undecided && !errors.Is(err, client.ErrPruned) {
+	answered := make([]bool, len(batch))
+	err := r.writer.SubmitEach(ctx, c, envelopes, due, func(i int, receipt chain.Receipt) {
+		answered[i] = true
+		batch[i].answer(receipt)
+	})
+	var rest chain.Receipt
+	if errors.Is(err, client.ErrUndecided) {
+		rest.Reason = chain.Busy // It is sent again.
+	} else if err != nil && !errors.Is(err, client.ErrPruned) {
 		r.fail(fmt.Errorf("a gateway's batch: %w", err))
 		return
 	}
 	for i, q := range batch {
-		if undecided && receipts[i].Reason == chain.OK && receipts[i].Height == 0 {
-			receipts[i].Reason = chain.Busy // It is sent again.
+		if !answered[i] {
+			rest.ID = q.envelope.Entries()[0].ID(q.envelope.Chain)
+			q.answer(rest)
 		}
-		q.answer(receipts[i])
 	}
 }

@@ -103,8 +103,9 @@ func (w *Writer) submission(envelope []byte, due time.Time, asked *attempts, sen
 	return receipts, err
 }
 
-// SubmitBatch is c.SubmitBatch, with each envelope written down as a submission that was made when it was due.
-func (w *Writer) SubmitBatch(ctx context.Context, c *client.Client, envelopes []chain.Envelope, due []time.Time) ([]chain.Receipt, error) {
+// SubmitEach is c.SubmitEach, with each envelope written down as a submission that was made when it was due.
+// Each answer keeps its own time, though all are written together at the end.
+func (w *Writer) SubmitEach(ctx context.Context, c *client.Client, envelopes []chain.Envelope, due []time.Time, tell func(int, chain.Receipt)) error {
 	first := w.submissions.Add(uint64(len(envelopes))) - uint64(len(envelopes)) + 1
 	frames := make(wire.Writer, 0, usualFrame*len(envelopes))
 	for i, e := range envelopes {
@@ -112,15 +113,13 @@ func (w *Writer) SubmitBatch(ctx context.Context, c *client.Client, envelopes []
 	}
 	w.writeBatch(kindBatchSent, first, frames)
 	var asked attempts
-	receipts, err := c.SubmitBatch(asked.trace(ctx), envelopes)
 	frames = frames[:0]
-	for i, r := range receipts {
-		if err == nil || r.Reason != chain.OK || r.Height > 0 {
-			appendFrame(&frames, kindAnswered, answered(first+uint64(i), &asked, chain.OK, receipts[i:i+1]))
-		}
-	}
+	err := c.SubmitEach(asked.trace(ctx), envelopes, func(i int, r chain.Receipt) {
+		appendFrame(&frames, kindAnswered, answered(first+uint64(i), &asked, chain.OK, []chain.Receipt{r}))
+		tell(i, r)
+	})
 	w.writeBatch(kindBatchAnswered, first, frames)
-	return receipts, err
+	return err
 }
 
 // writeBatch names a batch by the number of its first submission.

@@ -20,11 +20,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/replica/references"
 	"github.com/kestrel-bridge/kestrel/internal/replica/room"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// Service is the calls Submit and SubmitBatch of api.LedgerHandler. Set all its exported fields before the first.
+// Service is the calls Submit, SubmitBatch and SubmitEach of api.LedgerHandler. Set all its exported fields before the first.
 type Service struct {
 	Chain     chain.ID
 	Constants chain.Constants
@@ -57,86 +56,6 @@ type route struct {
 	arrivals chan<- *leader.Pending
 	leads    bool // It is set if this replica is that leader, and not if it forwards to it.
 	cutOff   bool // It is set while that leader cannot be reached, and then arrivals is nil; see cutoff.go.
-}
-
-var errNoBarrier = errors.New("the replica has lost touch with its leader")
-
-// decisions collects the first decision on each of a call's submissions. It is safe for concurrent use.
-type decisions struct {
-	each []atomic.Pointer[leader.Decision]
-	made atomic.Int64
-	all  chan struct{} // It is closed once each has one.
-}
-
-func (ds *decisions) add(i int, d leader.Decision) {
-	if ds.each[i].CompareAndSwap(nil, &d) && ds.made.Add(1) == int64(len(ds.each)) {
-		close(ds.all)
-	}
-}
-
-// firstOpen is the first submission from i on that has no decision, or else their number.
-func (ds *decisions) firstOpen(i int) int {
-	for i < len(ds.each) && ds.each[i].Load() != nil {
-		i++
-	}
-	return i
-}
-
-// sendToLeader sends items to each leader in turn until all are decided. It gives up when a barrier
-// fails, so that the caller tries another replica.
-func (in *Service) sendToLeader(ctx context.Context, some []*item) error {
-	if len(some) == 0 {
-		return nil
-	}
-	got := &decisions{each: make([]atomic.Pointer[leader.Decision], len(some)), all: make(chan struct{})}
-	failed := in.Reads.Failed()
-	err := daemon.Park(ctx, heldBy(some), func() error {
-		to, replaced := in.route.Get()
-		for next := 0; !to.cutOff; {
-			var arrivals chan<- *leader.Pending
-			var p *leader.Pending
-			i := got.firstOpen(next)
-			if i < len(some) {
-				arrivals, p = to.arrivals, leader.NewPending(some[i].Submission, func(d leader.Decision) { got.add(i, d) })
-			}
-			select {
-			case arrivals <- p:
-				some[i].copies++
-				next = i + 1
-			case <-replaced:
-				if next = got.firstOpen(0); next == len(some) {
-					return nil
-				}
-				to, replaced = in.route.Get()
-			case <-got.all:
-				return nil
-			case <-failed:
-				return errNoBarrier
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		return errCutOff
-	})
-	if err != nil {
-		return err
-	}
-	for i, f := range some {
-		f.Decision, f.decided = *got.each[i].Load(), true
-	}
-	return nil
-}
-
-// itemBytes is about what an item holds while it waits, besides its envelope.
-const itemBytes = 1 << 10
-
-// heldBy adds the copy of each deployment's image that was decoded from its envelope.
-func heldBy(items []*item) (bytes int) {
-	for _, f := range items {
-		deployment, _ := f.Entries[0].Move.(chain.Deploy)
-		bytes += itemBytes + len(deployment.Image)
-	}
-	return bytes
 }
 
 var errUndecided = errors.New("an earlier copy of the move may still be waiting")

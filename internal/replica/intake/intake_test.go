@@ -49,7 +49,7 @@ func TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		began := time.Now()
-		if err := in.decide(ctx, []*item{{Submission: s}}); err == nil || time.Since(began) != in.Reads.CallTimeout() {
+		if err := in.decide(ctx, []*item{{Submission: s}}, nil); err == nil || time.Since(began) != in.Reads.CallTimeout() {
 			t.Errorf("after %s it answers %v", time.Since(began), err)
 		}
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // item is one envelope of a call, and what has become of it so far.
@@ -29,6 +30,7 @@ type item struct {
 	leader.Decision // Only its height is of use until it is decided.
 	decided         bool
 	final           bool   // No further step can change its answer.
+	answered        bool
 	screened        uint64 // The ledger had this height before the first copy went to a leader.
 	copies          int    // So many went.
 	lack            error  // It is set if this replica has pruned or is missing the blocks that would decide it.
@@ -36,11 +38,11 @@ type item struct {
 
 // Submit implements api.LedgerHandler.
 func (in *Service) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-	answers, err := in.submit(ctx, [][]byte{request.Envelope}, false)
+	answers, err := in.submit(ctx, [][]byte{request.Envelope}, false, nil)
 	if err != nil {
 		return nil, err
 	}
-	return answers[0], nil
+	return answers.Answers[0], nil
 }
 
 // SubmitBatch implements api.LedgerHandler.
@@ -48,12 +50,26 @@ func (in *Service) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequ
 	if err := query.CheckBatch("envelopes", len(request.Envelopes)); err != nil {
 		return nil, err
 	}
-	answers, err := in.submit(ctx, request.Envelopes, true) // Pages have a batch of their own, which is the envelope.
-	return &api.SubmitBatchResponse{Answers: answers}, err
+	answers, err := in.submit(ctx, request.Envelopes, true, nil) // Pages have a batch of their own, which is the envelope.
+	return &api.SubmitBatchResponse{Answers: answers.GetAnswers()}, err
 }
 
-// submit answers each envelope. It fails if another replica might do better for all of them.
-func (in *Service) submit(ctx context.Context, envelopes [][]byte, usersOnly bool) ([]*api.SubmitResponse, error) {
+// SubmitEach implements api.LedgerHandler.
+func (in *Service) SubmitEach(ctx context.Context, request *api.SubmitBatchRequest, stream *connect.ServerStream[api.SubmitEachResponse]) error {
+	if err := query.CheckBatch("envelopes", len(request.Envelopes)); err != nil {
+		return err
+	}
+	stream.ResponseHeader().Set("X-Accel-Buffering", "no") // nginx would otherwise hold answers back.
+	last, err := in.submit(ctx, request.Envelopes, true, stream.Send)
+	if err != nil {
+		return err
+	}
+	return stream.Send(last)
+}
+
+// submit answers each envelope. If early is set, it is given the answers that are ready while other envelopes
+// still wait, and the result has only the rest. It fails if another replica might do better for all of them.
+func (in *Service) submit(ctx context.Context, envelopes [][]byte, usersOnly bool, early func(*api.SubmitEachResponse) error) (*api.SubmitEachResponse, error) {
 	start := time.Now()
 	if !in.Reads.GateOpen.Load() {
 		return nil, in.Reads.Unavailable()
@@ -66,17 +82,33 @@ func (in *Service) submit(ctx context.Context, envelopes [][]byte, usersOnly boo
 	if err != nil {
 		return nil, err
 	}
-	if err := in.decide(ctx, those(all, func(f *item) bool { return f.refusal == chain.OK })); err != nil {
+	var someAreFinal func() error
+	if early != nil {
+		someAreFinal = func() error {
+			if ready := in.takeAnswers(all, start); len(ready.Answers) > 0 {
+				return early(ready)
+			}
+			return nil
+		}
+	}
+	if err := in.decide(ctx, all, someAreFinal); err != nil {
 		return nil, undecided(err, in.Ready())
 	}
 	if len(all) > 0 && !slices.ContainsFunc(all, func(f *item) bool { return f.lack == nil }) {
 		return nil, undecided(all[max(0, slices.IndexFunc(all, (*item).unavailable))].lack, nil)
 	}
-	answers, took := make([]*api.SubmitResponse, len(all)), time.Since(start)
+	return in.takeAnswers(all, start), nil
+}
+
+// takeAnswers answers the items that are final, unless it has before.
+func (in *Service) takeAnswers(all []*item, start time.Time) *api.SubmitEachResponse {
+	ready, took := new(api.SubmitEachResponse), time.Since(start)
 	for i, f := range all {
-		answers[i] = in.answer(f, took)
+		if f.final && !f.answered {
+			ready.Places, ready.Answers, f.answered = append(ready.Places, uint32(i)), append(ready.Answers, in.answer(f, took)), true
+		}
 	}
-	return answers, nil
+	return ready
 }
 
 func (in *Service) open(ctx context.Context, envelopes [][]byte, usersOnly bool) (all []*item, _ error) {
@@ -87,6 +119,7 @@ func (in *Service) open(ctx context.Context, envelopes [][]byte, usersOnly bool)
 		} else if reason == chain.OK {
 			f.Submission = newSubmission(envelope, envelopes[len(all)])
 		}
+		f.final = f.refusal != chain.OK
 		all = append(all, f)
 		if err := daemon.Yield(ctx); err != nil {
 			return nil, err
@@ -136,9 +169,11 @@ func newSubmission(envelope chain.Envelope, encoded []byte) leader.Submission {
 	return s
 }
 
-// decide takes to the leader those items that this replica cannot answer. They go through each step
+// decide makes every item final, and takes to the leader those that this replica cannot answer. They go through each step
 // together on the call's goroutine, so a batch waits once for the ledger, and once for its block.
-func (in *Service) decide(ctx context.Context, all []*item) error {
+// If someAreFinal is set, it is called whenever some items may have become final while others wait.
+func (in *Service) decide(ctx context.Context, call []*item, someAreFinal func() error) error {
+	all := those(call, (*item).open)
 	// Nothing limits these calls here. The public port bounds them, and the pool their moves.
 	var moves int64
 	for _, f := range all {
@@ -173,10 +208,33 @@ func (in *Service) decide(ctx context.Context, all []*item) error {
 	if err := in.checkRoom(all); err != nil {
 		return err
 	}
-	if err := in.sendToLeader(ctx, those(all, (*item).open)); err != nil {
+	flight := in.newFlight(those(all, (*item).open))
+	if len(flight.items) < len(call) {
+		wait.Wake(flight.news) // The others need not wait for a block.
+	}
+	for {
+		if err := flight.await(ctx, someAreFinal != nil); err != nil {
+			return err
+		}
+		if err := in.finish(ctx, all); err != nil || len(those(all, (*item).open)) == 0 {
+			return err
+		}
+		if err := someAreFinal(); err != nil {
+			return err
+		}
+	}
+}
+
+// finish makes final the items that are decided.
+func (in *Service) finish(ctx context.Context, all []*item) error {
+	decided := those(all, func(f *item) bool { return f.decided })
+	if err := sideBySide(ctx, those(decided, (*item).doubtful), in.review); err != nil {
 		return err
 	}
-	return sideBySide(ctx, those(all, (*item).doubtful), in.review)
+	for _, f := range decided {
+		f.final = true
+	}
+	return nil
 }
 
 // checkRoom decides as busy each item that the disks are too full for. If that is all of them it fails, so that the caller hears why.

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_moves.proto.
  */
 export const file_ledger_moves: GenFile = /*@__PURE__*/
-  fileDesc("ChJsZWRnZXJfbW92ZXMucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIkwKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBBIOCgZzZW5kZXIYAyABKAkSEQoJcmVmZXJlbmNlGAQgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSJQCg1Mb29rdXBSZXF1ZXN0Eg4KBnNlbmRlchgBIAEoCRISCgpyZWZlcmVuY2VzGAIgAygJEgwKBGtleXMYAyADKAkSDQoFYXNzZXQYZCABKAkiiQIKDkxvb2t1cFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVtb3ZlcxgCIAMoCzIQLmtlc3RyZWwudjEuTW92ZRIUCgx1bmtub3duX2tleXMYAyADKAkSOgoIcmVwbGFjZWQYBCADKAsyKC5rZXN0cmVsLnYxLkxvb2t1cFJlc3BvbnNlLlJlcGxhY2VkRW50cnkSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhIaChJrZXlzX3dpdGhvdXRfcHVyc2UYZSADKAkaLwoNUmVwbGFjZWRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIq4ECgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgsKA2ZlZRgJIAEoBBILCgN0aXAYCiABKAQSEwoLcGxheWluZ19rZXkYCyABKAkSEQoJcmVmZXJlbmNlGCQgASgJEg4KBmludGVudBglIAEoCRIMCgRzYWx0GCYgASgEEg4KBmV4cGlyeRgnIAEoBBISCgpyZWZ1bmRhYmxlGB4gASgIEiIKBnJlZnVuZBgfIAEoCzISLmtlc3RyZWwudjEuUmVmdW5kEgsKA3RhZxgoIAEoCRILCgNhcHAYWiABKAkSDQoFbGltaXQYWyABKAQSDQoFY2VsbHMYXCABKAQSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhINCgV1bml0cxhlIAEoBBITCgtsaW1pdF91bml0cxhmIAEoBBINCgVwYXllZRhnIAEoCRItCgtwYXllZV9hc3NldBhoIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uIkgKBlJlZnVuZBIeCgJhdBgBIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EhEKCXJlamVjdGlvbhgCIAEoCRILCgN3aHkYAyABKAkiDgoMUmF0ZXNSZXF1ZXN0IoUBCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBBIXCg93aXRoZHJhd2FsX3Nsb3QYBSABKAQSFQoNdHJhbnNmZXJfc2xvdBgGIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common, file_ledger_withdrawals]);
+  fileDesc("ChJsZWRnZXJfbW92ZXMucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIlEKElN1Ym1pdEVhY2hSZXNwb25zZRIOCgZwbGFjZXMYASADKA0SKwoHYW5zd2VycxgCIAMoCzIaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2UiQwoHUmVjZWlwdBIKCgJpZBgBIAEoCRIOCgZyZWFzb24YAiABKAkSDgoGaGVpZ2h0GAMgASgEEgwKBHNhbHQYBCABKAQiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIlAKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCRINCgVhc3NldBhkIAEoCSKJAgoOTG9va3VwUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBW1vdmVzGAIgAygLMhAua2VzdHJlbC52MS5Nb3ZlEhQKDHVua25vd25fa2V5cxgDIAMoCRI6CghyZXBsYWNlZBgEIAMoCzIoLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2UuUmVwbGFjZWRFbnRyeRInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEhoKEmtleXNfd2l0aG91dF9wdXJzZRhlIAMoCRovCg1SZXBsYWNlZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEirgQKBE1vdmUSCgoCaWQYASABKAkSDAoEa2luZBgCIAEoCRIOCgZzZW5kZXIYAyABKAkSCgoCdG8YBCABKAkSDgoGYW1vdW50GAUgASgEEiEKBXNhdmVkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJgoHbWVzc2FnZRgHIAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEioKCndpdGhkcmF3YWwYCCABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSCwoDZmVlGAkgASgEEgsKA3RpcBgKIAEoBBITCgtwbGF5aW5nX2tleRgLIAEoCRIRCglyZWZlcmVuY2UYJCABKAkSDgoGaW50ZW50GCUgASgJEgwKBHNhbHQYJiABKAQSDgoGZXhwaXJ5GCcgASgEEhIKCnJlZnVuZGFibGUYHiABKAgSIgoGcmVmdW5kGB8gASgLMhIua2VzdHJlbC52MS5SZWZ1bmQSCwoDdGFnGCggASgJEgsKA2FwcBhaIAEoCRINCgVsaW1pdBhbIAEoBBINCgVjZWxscxhcIAEoBBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEg0KBXVuaXRzGGUgASgEEhMKC2xpbWl0X3VuaXRzGGYgASgEEg0KBXBheWVlGGcgASgJEi0KC3BheWVlX2Fzc2V0GGggASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24iSAoGUmVmdW5kEh4KAmF0GAEgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSEQoJcmVqZWN0aW9uGAIgASgJEgsKA3doeRgDIAEoCSIOCgxSYXRlc1JlcXVlc3QihQEKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEEhcKD3dpdGhkcmF3YWxfc2xvdBgFIAEoBBIVCg10cmFuc2Zlcl9zbG90GAYgASgEQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger_common, file_ledger_withdrawals]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -113,6 +113,32 @@ export const SubmitBatchResponseSchema: GenMessage<SubmitBatchResponse> = /*@__P
   messageDesc(file_ledger_moves, 3);
 
 /**
+ * @generated from message kestrel.v1.SubmitEachResponse
+ */
+export type SubmitEachResponse = Message<"kestrel.v1.SubmitEachResponse"> & {
+  /**
+   * The places in the request of the envelopes that are now answered, counting from 0.
+   *
+   * @generated from field: repeated uint32 places = 1;
+   */
+  places: number[];
+
+  /**
+   * One for each of those.
+   *
+   * @generated from field: repeated kestrel.v1.SubmitResponse answers = 2;
+   */
+  answers: SubmitResponse[];
+};
+
+/**
+ * Describes the message kestrel.v1.SubmitEachResponse.
+ * Use `create(SubmitEachResponseSchema)` to create a new message.
+ */
+export const SubmitEachResponseSchema: GenMessage<SubmitEachResponse> = /*@__PURE__*/
+  messageDesc(file_ledger_moves, 4);
+
+/**
  * @generated from message kestrel.v1.Receipt
  */
 export type Receipt = Message<"kestrel.v1.Receipt"> & {
@@ -152,7 +178,7 @@ export type Receipt = Message<"kestrel.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 4);
+  messageDesc(file_ledger_moves, 5);
 
 /**
  * @generated from message kestrel.v1.MoveRequest
@@ -190,7 +216,7 @@ export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 5);
+  messageDesc(file_ledger_moves, 6);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
@@ -215,7 +241,7 @@ export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 6);
+  messageDesc(file_ledger_moves, 7);
 
 /**
  * @generated from message kestrel.v1.LookupRequest
@@ -251,7 +277,7 @@ export type LookupRequest = Message<"kestrel.v1.LookupRequest"> & {
  * Use `create(LookupRequestSchema)` to create a new message.
  */
 export const LookupRequestSchema: GenMessage<LookupRequest> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 7);
+  messageDesc(file_ledger_moves, 8);
 
 /**
  * @generated from message kestrel.v1.LookupResponse
@@ -304,7 +330,7 @@ export type LookupResponse = Message<"kestrel.v1.LookupResponse"> & {
  * Use `create(LookupResponseSchema)` to create a new message.
  */
 export const LookupResponseSchema: GenMessage<LookupResponse> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 8);
+  messageDesc(file_ledger_moves, 9);
 
 /**
  * @generated from message kestrel.v1.Move
@@ -479,7 +505,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 9);
+  messageDesc(file_ledger_moves, 10);
 
 /**
  * Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
@@ -512,7 +538,7 @@ export type Refund = Message<"kestrel.v1.Refund"> & {
  * Use `create(RefundSchema)` to create a new message.
  */
 export const RefundSchema: GenMessage<Refund> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 10);
+  messageDesc(file_ledger_moves, 11);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -525,7 +551,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 11);
+  messageDesc(file_ledger_moves, 12);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -582,5 +608,5 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger_moves, 12);
+  messageDesc(file_ledger_moves, 13);
 
