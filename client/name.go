@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client/once"
 )
 
 // This file says what a payment's name means. Every program that takes a name goes by it, and testdata/names.json has the cases.
@@ -142,6 +143,15 @@ func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []
 		}
 	}
 	return unknown, nil
+}
+
+// facts are what is known of a name to a client that stores nothing, and that replaces no payment.
+func (p *Payment) facts(name string, o Order) once.Facts {
+	f := once.Facts{Named: true, OddName: CheckName(name) != nil}
+	if p.Move != nil {
+		f.Saved = []once.Saved{{Differs: p.Move.Intent != o.Intent().String(), Fate: once.Stands}}
+	}
+	return f
 }
 
 // receiptFor is what the ledger would answer to an order with the reference of a saved move.

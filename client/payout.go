@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client/once"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -107,32 +108,30 @@ func (c *Client) lookUp(ctx context.Context, memory *Memory, sender chain.Key, r
 	}
 	unknown, err := c.findPayments(ctx, sender, payments, recipients)
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if m := payments[i].Move; m != nil {
-			results[i].Move, results[i].NamedAt = m, payments[i].namedAt
-			results[i].Receipt, err = receiptFor(rows[i].order(sender), m)
-		} else {
-			results[i], err = rows[i].unsaved(ctx, memory, slices.Contains(unknown, recipients[i]))
-		}
+		results[i], err = rows[i].result(ctx, memory, sender, payments[i], slices.Contains(unknown, recipients[i]))
 	}
 	return err
 }
 
-// unsaved is the result of a row that the ledger does not have.
-func (r PayoutRow) unsaved(ctx context.Context, memory *Memory, newRecipient bool) (result PayoutResult, _ error) {
-	if try := (Try{r.Since, r.Cursor}); try != (Try{}) {
+// result is what can be said of a row before it is sent.
+func (r PayoutRow) result(ctx context.Context, memory *Memory, sender chain.Key, p *Payment, newRecipient bool) (result PayoutResult, err error) {
+	order, try := r.order(sender), Try{r.Since, r.Cursor}
+	facts := p.facts(r.Reference, order)
+	if facts.Tried = try != (Try{}); facts.Tried && p.Move == nil {
 		since, _, err := memory.Since(ctx, try)
-		if errors.As(err, &result.Reason) {
-			return result, nil
-		} else if err != nil {
+		if facts.Forgotten = errors.Is(err, chain.ReferenceForgotten); err != nil && !facts.Forgotten {
 			return result, err
 		}
 		result.since = &since
-	} else { // A row that was tried before may be on its way, so it keeps its name, however odd.
-		result.OddName = CheckName(r.Reference)
 	}
-	switch {
-	case result.OddName != nil:
-		result.Reason = chain.Malformed
+	switch d := once.Decide(facts); {
+	case d.Why == once.MaybePaid:
+		return PayoutResult{Receipt: chain.Receipt{Reason: chain.ReferenceForgotten}}, nil
+	case d.Why == once.Odd:
+		result.Reason, result.OddName = chain.Malformed, CheckName(r.Reference)
+	case d.Action != once.Send:
+		result.Move, result.NamedAt = p.Move, p.namedAt
+		result.Receipt, err = receiptFor(order, p.Move)
 	case !newRecipient:
 	case r.To.SmallOrder():
 		result.Reason = chain.UnsafeKey
@@ -141,7 +140,7 @@ func (r PayoutRow) unsaved(ctx context.Context, memory *Memory, newRecipient boo
 	default:
 		result.Opens = true
 	}
-	return result, nil
+	return result, err
 }
 
 // Payout is SendOnce for many withdrawals. Any number of machines may call it with the same rows, at once or in turn, and each row is saved once.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client/once"
 )
 
 // SendOnce makes the payment that has a name, unless the ledger has it already. Any number of machines may call it, at once or
@@ -42,13 +43,13 @@ func (c *Client) PrepareOnce(ctx context.Context, sender chain.Key, reference st
 		return Order{}, err
 	}
 	p, err := c.FindPayment(ctx, sender, reference)
-	switch {
-	case err != nil:
+	if err != nil {
 		return Order{}, err
-	case p.Move == nil:
-		if err := CheckName(reference); err != nil {
-			return Order{}, err
-		}
+	}
+	switch d := once.Decide(p.facts(reference, o)); {
+	case d.Why == once.Odd:
+		return Order{}, CheckName(reference)
+	case d.Action == once.Send:
 		o.Reference = p.tries[0]
 		return o, nil
 	}

@@ -1,4 +1,4 @@
-/* How a command of internal/ui/wallet pays once.
+/* How a command of internal/ui/wallet pays once. Its decisions are in client/once.
 
    A few commands ask for one move, each on either of two machines that share nothing. They overlap in any way. A command may be
    killed after any step, a machine may lose power, and an order may reach the ledger at any later time, or never. Kestrel may

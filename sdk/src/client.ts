@@ -27,6 +27,7 @@ import { explainUndone, isRestoredBelow, UndoneError, undoneTo } from './history
 import type { Signer } from './key.js';
 import { Order, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf, triesOf } from './names.js';
+import { decide } from './once.js';
 import { gatherFrom, Unproven } from './receipt.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
@@ -233,7 +234,8 @@ export class Client {
     const references = 'reference' in options ? referencesOf(sender, options.reference!) : [];
     const status = await this.ledger.status({}, options);
     const [made] = await findPayments(this.ledger, sender, [references], options);
-    if (references.length > 0 && !made && !isPlainName(options.reference!))
+    // The ledger itself answers an order whose name is paid or taken, so only an odd name stops here.
+    if (references.length > 0 && decide({ saved: made && [{}], oddName: !isPlainName(options.reference!) }).why === 'odd')
       throw new RangeError("a new payment's name may have only letters, digits, punctuation, symbols and inner spaces");
     const order = Order.at(status, sender, move, made?.reference ?? references[0]);
     return made ? order.retrying({ expiry: made.expiry }) : order;

@@ -10,6 +10,7 @@ import { undoneTo } from './history.js';
 import type { Signer } from './key.js';
 import { Order, parseTag, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf } from './names.js';
+import { decide } from './once.js';
 
 const MOST_BATCHES = 32;
 const LOOKUPS_AT_ONCE = 4;
@@ -115,13 +116,18 @@ async function lookUp(
       { signal },
     );
     for (const [at, i] of places.entries()) {
-      const move = moves[at];
-      if (move?.intent === drafts[i]!.order.intent) found.results[i] = { saved: { id: move.id, height: move.saved!.height }, move };
-      else if (move) found.results[i] = { refusal: 'reference_taken', move };
-      // A row that was tried before may be on its way, so it keeps its name, however odd.
-      else if (!rows[i]!.since && !isPlainName(rows[i]!.reference)) found.results[i] = { refusal: 'malformed' };
-      else found.since[i] = await firstTry(rows[i]!, signal);
-      if ((found.since[i] ?? remembered) < remembered) found.results[i] = { forgotten: true };
+      const [move, row] = [moves[at], rows[i]!];
+      const since = move ? undefined : await firstTry(row, signal);
+      const { action, why } = decide({
+        saved: move && [{ differs: move.intent !== drafts[i]!.order.intent }],
+        tried: Boolean(row.since),
+        forgotten: since !== undefined && since < remembered,
+        oddName: !isPlainName(row.reference),
+      });
+      if (action === 'send') found.since[i] = since;
+      else if (action === 'report') found.results[i] = { saved: { id: move!.id, height: move!.saved!.height }, move };
+      else if (why === 'taken') found.results[i] = { refusal: 'reference_taken', move };
+      else found.results[i] = why === 'odd' ? { refusal: 'malformed' } : { forgotten: true };
     }
   });
   return found;

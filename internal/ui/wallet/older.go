@@ -52,7 +52,7 @@ func (w *Wallet) importOlder(ctx context.Context, j *job, after uint64) ([]*api.
 		case pruned && w.named():
 			return nil, w.errForgotten(k.Order)
 		case pruned:
-			if err := w.repeat(j, w.errForgotten(k.Order)); err != nil || !w.Anew {
+			if err := w.despiteLost(j, w.errForgotten(k.Order)); err != nil || !w.Anew {
 				return nil, err
 			}
 		case j.status.Height < k.Expiry:

@@ -10,9 +10,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/client/once"
 )
 
-// This file decides whether a command sends an order, reports a payment, or stops. proofs/pay.pml is its model.
+// This file gathers the facts from which package once decides whether a command sends an order, reports a payment, or stops.
+// It then acts on the decision. proofs/pay.pml is the model of both.
 //
 //  1. A command asks the ledger for its reference, and sends an order only if no payment has that.
 //  2. With --reference, whoever finds the payment reports it.
@@ -110,53 +112,83 @@ func (w *Wallet) namedPayment(ctx context.Context, j *job) (*client.Payment, err
 	return p, err
 }
 
+// facts are those that follow from the command's flags.
+func (w *Wallet) facts() once.Facts {
+	return once.Facts{Named: w.named(), OldAmount: w.keptAmount, Anew: w.Anew, CanAsk: w.Confirm != nil}
+}
+
+// decide answers what the decision asks about the saved moves and the job's file. It also says why the last move that was asked about has failed.
+func (w *Wallet) decide(ctx context.Context, j *job, f once.Facts, saved []*api.Move) (d once.Decision, why string, err error) {
+	for err == nil {
+		switch d = once.Decide(f); d.Action {
+		case once.AskFate:
+			f.Saved[d.Saved].Fate = once.Stands
+			if why, err = w.failure(ctx, j, saved[d.Saved]); why != "" {
+				f.Saved[d.Saved].Fate = once.Failed
+			}
+		case once.CheckOrder:
+			f.Kept, err = w.checkFile(ctx, j)
+		default:
+			return d, why, nil
+		}
+	}
+	return d, why, err
+}
+
 func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 	p, err := w.namedPayment(ctx, j)
 	if err != nil || j.unsettled != nil {
 		return nil, cmp.Or(err, w.resumeOlder(j))
 	}
-	files, why := j.tries, ""
-	if last := p.Move; last != nil {
+	f, last, files := w.facts(), p.Move, j.tries
+	var forgotten *RepeatError
+	if last != nil {
 		move := w.asSaved(j, last)
-		if last.Intent != intentOf(move) {
-			return nil, w.errReferenceTaken(last.Id)
+		if f.Saved = []once.Saved{{Differs: last.Intent != intentOf(move)}}; !f.Saved[0].Differs {
+			err = w.keepFound(j, last, move)
 		}
-		if err := w.keepFound(j, last, move); err != nil {
-			return nil, err
-		}
-		if why, err = w.failure(ctx, j, last); err != nil {
-			return nil, err
-		} else if why == "" {
-			return last, nil
-		}
-		j.triedSince(last.Saved.GetHeight()) // The ledger must have one of the two at all times.
-	} else if err := w.heedPayouts(ctx, j); err != nil {
+	} else if err = w.heedPayouts(ctx, j); errors.As(err, &forgotten) {
+		f.Forgotten, err = true, nil
+	}
+	if err != nil {
 		return nil, err
 	}
-	next, ok := p.Next()
-	if !ok {
-		return nil, fmt.Errorf("%s\nIts reference has had %d tries, which is the most. To try again, give it another", why, client.MaxTries)
+	next, hasNext := p.Next()
+	oddName := client.CheckName(w.Reference)
+	f.Tried, f.OddName, f.LastTry = j.since != nil || len(files) > 0, oddName != nil, !hasNext
+	at := slices.IndexFunc(files, func(k *kept) bool { return j.isFor(k) && w.isNext(j, k, p) })
+	if at >= 0 {
+		f.Kept = once.Due
+	}
+	d, why, err := w.decide(ctx, j, f, []*api.Move{last})
+	switch {
+	case err != nil:
+		return nil, err
+	case d.Action == once.Report:
+		return last, nil
+	case d.Why == once.Taken:
+		return nil, w.errReferenceTaken(last.Id)
+	case d.Why == once.Odd:
+		return nil, fmt.Errorf("the reference %w", oddName)
+	case d.Why == once.MaybePaid:
+		return nil, forgotten
+	case d.Action == once.Stop:
+		return nil, errNotReplaced(d, why)
+	}
+	if last != nil {
+		j.triedSince(last.Saved.GetHeight()) // The ledger must have one of the two at all times.
 	}
 	j.file.release()
 	j.file = nil
-	at := slices.IndexFunc(files, func(k *kept) bool { return j.isFor(k) && w.isNext(j, k, p) })
-	switch {
-	case at >= 0:
-		j.file, j.order = files[at], files[at].Order
-		if err := w.date(ctx, j, files...); err != nil {
-			return nil, err
-		}
-		w.resume(j)
+	if d.Order == once.Next {
+		w.startNew(j, d, next, why)
 		return nil, nil //nolint:nilnil // Nothing is saved.
-	case why != "":
-		return nil, w.replace(j, next, why)
-	case j.since == nil && len(files) == 0: // A payment that was tried before may be on its way, so it keeps its name.
-		if err := client.CheckName(w.Reference); err != nil {
-			return nil, fmt.Errorf("the reference %w", err)
-		}
 	}
-	j.start(next)
-	return nil, nil //nolint:nilnil // Nothing is saved.
+	j.file, j.order = files[at], files[at].Order
+	if err = w.date(ctx, j, files...); err == nil {
+		w.resume(j)
+	}
+	return nil, err
 }
 
 // isNext reports whether a file's order would be a named payment's next move. Earlier releases gave that
@@ -188,7 +220,7 @@ func (w *Wallet) asSaved(j *job, saved *api.Move) chain.Move {
 func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 	files, err := w.readOrders(j)
 	if lost, ok := errors.AsType[*RepeatError](err); ok {
-		err = w.repeat(j, lost)
+		err = w.despiteLost(j, lost)
 	}
 	if err != nil {
 		return nil, err
@@ -202,46 +234,63 @@ func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 	if err != nil || j.unsettled != nil {
 		return nil, cmp.Or(err, w.resumeOlder(j))
 	} else if len(saved) > 0 {
-		return w.judge(ctx, j, saved)
+		return w.afterEqualPayments(ctx, j, saved)
 	}
-	if err := w.date(ctx, j, append(slices.Clone(files), j.file)...); err != nil {
+	files = append([]*kept{j.file}, files...)
+	if err := w.date(ctx, j, files...); err != nil {
 		return nil, err
 	}
-	if j.file != nil && j.file.forgotten {
+	f := w.unnamedFacts(j)
+	old := slices.IndexFunc(files, func(k *kept) bool { return k != nil && k.forgotten }) // Another command may own it, now or later.
+	if f.Forgotten = old >= 0; old == 0 {
+		f.Kept = once.TooOld
+	}
+	d, _, err := w.decide(ctx, j, f, nil)
+	switch {
+	case err != nil:
+		return nil, err
+	case d.Action == once.DropOrder:
+		return w.findWithoutFile(ctx, j)
+	case d.Order == once.Renewed:
 		j.start(j.file.Reference)
-		return nil, w.repeat(j, w.errForgotten(j.file.Order))
 	}
-	if at := slices.IndexFunc(files, func(k *kept) bool { return k.forgotten }); at >= 0 { // Another command owns it, or will.
-		return nil, w.repeat(j, w.errForgotten(files[at].Order))
+	if d.Why == once.MaybePaid {
+		return nil, w.repeat(j, d, w.errForgotten(files[old].Order))
 	}
-	if due, err := w.stillDue(ctx, j); err != nil {
-		return nil, err
-	} else if due {
-		w.resume(j)
-		return nil, nil //nolint:nilnil // Nothing is saved.
+	w.resume(j)
+	return nil, nil //nolint:nilnil // Nothing is saved.
+}
+
+func (w *Wallet) unnamedFacts(j *job) once.Facts {
+	f := w.facts()
+	if j.file != nil {
+		f.Kept = once.Unchecked
 	}
+	return f
+}
+
+func (w *Wallet) findWithoutFile(ctx context.Context, j *job) (*api.Move, error) {
 	if err := j.finishFile(); err != nil {
 		return nil, err
 	}
 	return w.findUnnamed(ctx, j)
 }
 
-// stillDue is false if the job's unsaved order was to replace a failure that the ledger no longer has, as after a restore.
-// No other machine could then find that order's reference.
-func (w *Wallet) stillDue(ctx context.Context, j *job) (bool, error) {
-	if j.file == nil {
-		return true, nil
-	}
+// checkFile asks whether the job's unsaved order was to replace a failure that the ledger no longer has.
+func (w *Wallet) checkFile(ctx context.Context, j *job) (once.Kept, error) {
 	reference, replaces := j.file.replaces()
 	if !replaces {
-		return true, nil
+		return once.Due, nil
 	}
 	failed, err := w.lookUp(ctx, client.Order{Reference: reference})
 	if failed == nil || w.referenceAfter(j, failed.Id) != j.file.Reference {
-		return false, err
+		return once.Orphaned, err
 	}
 	why, err := w.failure(ctx, j, failed)
-	return why != "", err
+	if why == "" {
+		return once.Orphaned, err
+	}
+	return once.Due, err
 }
 
 // unnamedPayments chooses the job's order, and lists the payments from that on.
@@ -258,72 +307,77 @@ func (w *Wallet) unnamedPayments(ctx context.Context, j *job) ([]*api.Move, erro
 	return w.payments(ctx, j, j.order.Reference)
 }
 
-// judge is for a command with no --reference, when the ledger has payments that are equal to its own.
-func (w *Wallet) judge(ctx context.Context, j *job, saved []*api.Move) (_ *api.Move, err error) {
-	last, why := saved[len(saved)-1], ""
-	next := w.referenceAfter(j, last.Id)
-	if reached, asked, err := w.stateReached(ctx, j); err != nil {
+// afterEqualPayments is for a command with no --reference, when the ledger has payments that are equal to its own.
+func (w *Wallet) afterEqualPayments(ctx context.Context, j *job, saved []*api.Move) (_ *api.Move, err error) {
+	f := w.unnamedFacts(j)
+	if f.Goal, err = w.goal(ctx, j); err != nil {
 		return nil, err
-	} else if asked && !reached {
-		j.start(next)
-		return nil, nil //nolint:nilnil // Those moves have been undone.
-	} else if asked && j.asked.Kind() == chain.KindRekey {
-		return last, nil
 	}
-	var standing *api.Move
 	for _, m := range saved {
-		if why, err = w.failure(ctx, j, m); err != nil {
-			return nil, err
-		} else if why == "" {
-			standing = m
-			break
-		}
+		f.Saved = append(f.Saved, once.Saved{Maker: j.file.maker(m)})
+	}
+	d, why, err := w.decide(ctx, j, f, saved)
+	m, next := saved[d.Saved], w.referenceAfter(j, saved[len(saved)-1].Id)
+	if d.Order == once.Random {
+		next = w.randomReference()
 	}
 	switch {
-	case standing == nil:
-		j.failed = last.Reference
-		return nil, w.replace(j, next, why)
-	case j.file != nil && j.file.made(standing):
-		if standing.Salt != j.file.ownSalt && !j.wholeStake() { // An empty seat is what was asked for, whoever emptied it.
-			j.inherited = errRepeat(standing)
+	case err != nil:
+		return nil, err
+	case d.Action == once.Report:
+		if d.Why == once.Inherited {
+			j.inherited = errRepeat(m)
 		}
-		return standing, nil
-	case j.file != nil: // Another order has its reference, so it can never be saved. The next file may be the winner's.
-		if err := j.finishFile(); err != nil {
-			return nil, err
-		}
-		return w.findUnnamed(ctx, j)
-	case w.Anew:
-		next = w.randomReference() // Any number of such commands may run at once, and none has to look through the others' payments.
+		return m, nil
+	case d.Action == once.DropOrder:
+		return w.findWithoutFile(ctx, j)
+	case d.Why == once.Repeat:
+		j.start(next)
+		return nil, w.repeat(j, d, errRepeat(m))
+	case d.Action == once.Stop:
+		return nil, errNotReplaced(d, why)
+	case d.Why == once.Replaces:
+		j.failed = m.Reference
 	}
-	j.start(next)
-	return nil, w.repeat(j, errRepeat(last))
+	w.startNew(j, d, next, why)
+	return nil, nil //nolint:nilnil // No payment stands.
 }
 
-// stateReached is for two moves that ask for a state, and not for a payment: that the
-// seat be empty, and that it have a certain playing key. Making one again does no harm.
-func (w *Wallet) stateReached(ctx context.Context, j *job) (reached, asked bool, err error) {
+// goal is for two moves that ask for a state: that the seat be empty, and that it have a certain playing key.
+func (w *Wallet) goal(ctx context.Context, j *job) (once.Goal, error) {
 	rekey, isRekey := j.asked.(chain.Rekey)
 	if !isRekey && !j.wholeStake() {
-		return false, false, nil
+		return once.NoGoal, nil
 	}
 	seat, err := w.seat(ctx)
-	if isRekey {
-		return seat.GetPlayingKey() == rekey.Key.String(), true, err
+	if !isRekey {
+		j.takeAll(seat)
 	}
-	j.takeAll(seat)
-	return seat.GetStake() == 0 || seat.Resigned && seat.Locked > 0, true, err
+	switch {
+	case isRekey && seat.GetPlayingKey() == rekey.Key.String():
+		return once.KeySet, err
+	case !isRekey && (seat.GetStake() == 0 || seat.Resigned && seat.Locked > 0):
+		return once.SeatEmpty, err
+	}
+	return once.Unmet, err
 }
 
-// repeat lets a payment be made beside an equal one only with --anew, or if its owner is there to be asked.
-func (w *Wallet) repeat(j *job, stop *RepeatError) error {
-	switch {
-	case w.Anew:
+// despiteLost is for a command with no --reference that has learnt of an order whose end nobody can tell.
+func (w *Wallet) despiteLost(j *job, stop *RepeatError) error {
+	f := w.facts()
+	f.Forgotten = true
+	return w.repeat(j, once.Decide(f), stop)
+}
+
+// repeat acts on a decision about a payment beside an equal one.
+func (w *Wallet) repeat(j *job, d once.Decision, stop *RepeatError) error {
+	switch d.Action {
+	case once.Send:
 		w.note("An equal move was ordered before. This one makes another.")
-	case w.Confirm == nil:
-		return stop
-	default:
+	case once.Confirm:
 		j.repeats = stop
+	default:
+		return stop
 	}
 	j.tries = nil
 	return nil
@@ -353,18 +407,24 @@ func (j *job) triedSince(height uint64) {
 	}
 }
 
-// replace leaves it to the owner to pay in place of a move that has failed. If a script
-// that retries could do that, then whoever forged this one answer would be paid each time round.
-func (w *Wallet) replace(j *job, next chain.ReferenceHash, why string) error {
-	if !w.Anew && w.Confirm == nil {
+// errNotReplaced explains a decision to stop at a payment that has failed.
+func errNotReplaced(d once.Decision, why string) error {
+	switch d.Why {
+	case once.NoTries:
+		return fmt.Errorf("%s\nIts reference has had %d tries, which is the most. To try again, give it another", why, client.MaxTries)
+	case once.Outdated:
+		return fmt.Errorf("%s\nThat has only just become known. Run the command again, to withdraw what the account holds now", why)
+	default:
 		return fmt.Errorf("%s\nTo make a new payment in its place, run the command again with --anew", why)
 	}
-	if w.keptAmount {
-		return fmt.Errorf("%s\nThat has only just become known. Run the command again, to withdraw what the account holds now", why)
+}
+
+// startNew has the job make a new order. If the owner must confirm it, the question that comes before every signature serves.
+func (w *Wallet) startNew(j *job, d once.Decision, reference chain.ReferenceHash, why string) {
+	if d.Why == once.Replaces {
+		w.note("This is a new payment. An earlier run asked for the same, but its %s", why)
 	}
-	w.note("This is a new payment. An earlier run asked for the same, but its %s", why)
-	j.start(next)
-	return nil
+	j.start(reference)
 }
 
 // resume is for a job whose order is not saved. It may be signed again, since the ledger saves one move for its reference.

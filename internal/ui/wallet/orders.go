@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/client/once"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -62,9 +63,15 @@ type kept struct {
 
 const lowerHalf = math.MaxUint32
 
-// made reports whether a saved move was made by any command that has owned this file.
-func (k *kept) made(m *api.Move) bool {
-	return m.Reference == k.Reference.String() && m.Salt&^lowerHalf == k.Salt&^lowerHalf
+// maker says whether a saved move was made by a command that has owned this file, which may be nil.
+func (k *kept) maker(m *api.Move) once.Maker {
+	switch {
+	case k == nil || m.Reference != k.Reference.String() || m.Salt&^lowerHalf != k.Salt&^lowerHalf:
+		return once.Another
+	case m.Salt == k.ownSalt:
+		return once.ThisRun
+	}
+	return once.EarlierRun
 }
 
 // replaces gives the reference of the failed payment in whose place an unnamed order was made.
