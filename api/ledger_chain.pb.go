@@ -777,7 +777,9 @@ type Forecast struct {
 	Overdue  bool   `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	Delayed  bool   `protobuf:"varint,6,opt,name=delayed,proto3" json:"delayed,omitempty"`
 	// On a continuous chain, the owners of the seats that are absent or late to sign. Until they sign, each epoch waits out its window.
-	Awaited       []string `protobuf:"bytes,7,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited []string `protobuf:"bytes,7,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// Set while moves wait to be saved. The heights above are those of a withdrawal that the next block saves.
+	Limit         *Limit `protobuf:"bytes,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +859,13 @@ func (x *Forecast) GetDelayed() bool {
 func (x *Forecast) GetAwaited() []string {
 	if x != nil {
 		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Forecast) GetLimit() *Limit {
+	if x != nil {
+		return x.Limit
 	}
 	return nil
 }
@@ -1276,7 +1285,7 @@ const file_ledger_chain_proto_rawDesc = "" +
 	"\vnotice_left\x18\x06 \x01(\x04R\n" +
 	"noticeLeft\x12\x16\n" +
 	"\x06notice\x18\a \x01(\tR\x06notice\x12\x18\n" +
-	"\achanges\x18\b \x03(\tR\achanges\"\xc7\x01\n" +
+	"\achanges\x18\b \x03(\tR\achanges\"\xf0\x01\n" +
 	"\bForecast\x12'\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1a\n" +
@@ -1284,7 +1293,8 @@ const file_ledger_chain_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x18\n" +
 	"\aoverdue\x18\x05 \x01(\bR\aoverdue\x12\x18\n" +
 	"\adelayed\x18\x06 \x01(\bR\adelayed\x12\x18\n" +
-	"\aawaited\x18\a \x03(\tR\aawaited\"Z\n" +
+	"\aawaited\x18\a \x03(\tR\aawaited\x12'\n" +
+	"\x05limit\x18\b \x01(\v2\x11.kestrel.v1.LimitR\x05limit\"Z\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
@@ -1359,6 +1369,7 @@ var file_ledger_chain_proto_goTypes = []any{
 	(*Constants)(nil),             // 9: kestrel.v1.Constants
 	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 	(Stage)(0),                    // 11: kestrel.v1.Stage
+	(*Limit)(nil),                 // 12: kestrel.v1.Limit
 }
 var file_ledger_chain_proto_depIdxs = []int32{
 	10, // 0: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
@@ -1369,11 +1380,12 @@ var file_ledger_chain_proto_depIdxs = []int32{
 	4,  // 5: kestrel.v1.StatusResponse.witnessing:type_name -> kestrel.v1.Witnessing
 	5,  // 6: kestrel.v1.Witnessing.witnesses:type_name -> kestrel.v1.Witness
 	11, // 7: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 8: kestrel.v1.Forecast.limit:type_name -> kestrel.v1.Limit
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ledger_chain_proto_init() }

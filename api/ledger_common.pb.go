@@ -204,6 +204,70 @@ func (x *Moment) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+// Limit says why moves wait to be saved. docs/guard.md lists the names.
+type Limit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "guard", "epoch" or "block".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Sentences for a user, which say whether a tip can help.
+	Why string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	// The block by which it is expected to lift. Left out if there is no telling.
+	Until         *Moment `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limit) Reset() {
+	*x = Limit{}
+	mi := &file_ledger_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limit) ProtoMessage() {}
+
+func (x *Limit) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limit.ProtoReflect.Descriptor instead.
+func (*Limit) Descriptor() ([]byte, []int) {
+	return file_ledger_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Limit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Limit) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Limit) GetUntil() *Moment {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 // Denomination names another asset than dollars, and says how to show it.
 //
 // A field that holds cents never holds anything else. Where a message's `asset` is set, those of its
@@ -220,7 +284,7 @@ type Denomination struct {
 
 func (x *Denomination) Reset() {
 	*x = Denomination{}
-	mi := &file_ledger_common_proto_msgTypes[2]
+	mi := &file_ledger_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +296,7 @@ func (x *Denomination) String() string {
 func (*Denomination) ProtoMessage() {}
 
 func (x *Denomination) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_common_proto_msgTypes[2]
+	mi := &file_ledger_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +309,7 @@ func (x *Denomination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denomination.ProtoReflect.Descriptor instead.
 func (*Denomination) Descriptor() ([]byte, []int) {
-	return file_ledger_common_proto_rawDescGZIP(), []int{2}
+	return file_ledger_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Denomination) GetId() string {
@@ -281,7 +345,11 @@ const file_ledger_common_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\"P\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"R\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"W\n" +
+	"\x05Limit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12(\n" +
+	"\x05until\x18\x03 \x01(\v2\x12.kestrel.v1.MomentR\x05until\"R\n" +
 	"\fDenomination\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
@@ -309,21 +377,23 @@ func file_ledger_common_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_common_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_ledger_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ledger_common_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(*MessageID)(nil),             // 1: kestrel.v1.MessageID
 	(*Moment)(nil),                // 2: kestrel.v1.Moment
-	(*Denomination)(nil),          // 3: kestrel.v1.Denomination
-	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
+	(*Limit)(nil),                 // 3: kestrel.v1.Limit
+	(*Denomination)(nil),          // 4: kestrel.v1.Denomination
+	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 }
 var file_ledger_common_proto_depIdxs = []int32{
-	4, // 0: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2, // 1: kestrel.v1.Limit.until:type_name -> kestrel.v1.Moment
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ledger_common_proto_init() }
@@ -337,7 +407,7 @@ func file_ledger_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_common_proto_rawDesc), len(file_ledger_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,7 +77,9 @@ type SubmitResponse struct {
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Only in a batch: the envelope has no answer, since this replica has pruned or lacks the blocks that would
 	// show whether it was saved before. Send it again. If that is so of them all, the call fails as Submit does.
-	Pruned        bool `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`
+	Pruned bool `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`
+	// Set if a move is refused as "busy" or "expired" while a limit binds.
+	Limit         *Limit `protobuf:"bytes,20,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *SubmitResponse) GetPruned() bool {
 		return x.Pruned
 	}
 	return false
+}
+
+func (x *SubmitResponse) GetLimit() *Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
 }
 
 type SubmitBatchRequest struct {
@@ -1022,8 +1031,10 @@ type RatesResponse struct {
 	// transfer or a deposit the second, if that is more than `slot`.
 	WithdrawalSlot uint64 `protobuf:"varint,5,opt,name=withdrawal_slot,json=withdrawalSlot,proto3" json:"withdrawal_slot,omitempty"`
 	TransferSlot   uint64 `protobuf:"varint,6,opt,name=transfer_slot,json=transferSlot,proto3" json:"transfer_slot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while moves wait to be saved. Under some limits no tip helps, and it then says so.
+	Limit         *Limit `protobuf:"bytes,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RatesResponse) Reset() {
@@ -1098,6 +1109,13 @@ func (x *RatesResponse) GetTransferSlot() uint64 {
 	return 0
 }
 
+func (x *RatesResponse) GetLimit() *Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
 var File_ledger_moves_proto protoreflect.FileDescriptor
 
 const file_ledger_moves_proto_rawDesc = "" +
@@ -1105,12 +1123,13 @@ const file_ledger_moves_proto_rawDesc = "" +
 	"\x12ledger_moves.proto\x12\n" +
 	"kestrel.v1\x1a\x13ledger_common.proto\x1a\x18ledger_withdrawals.proto\"+\n" +
 	"\rSubmitRequest\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\x8b\x01\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xb4\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12/\n" +
 	"\breceipts\x18\x02 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06pruned\x18\x04 \x01(\bR\x06pruned\"2\n" +
+	"\x06pruned\x18\x04 \x01(\bR\x06pruned\x12'\n" +
+	"\x05limit\x18\x14 \x01(\v2\x11.kestrel.v1.LimitR\x05limit\"2\n" +
 	"\x12SubmitBatchRequest\x12\x1c\n" +
 	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"K\n" +
 	"\x13SubmitBatchResponse\x124\n" +
@@ -1187,7 +1206,7 @@ const file_ledger_moves_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x12.kestrel.v1.MomentR\x02at\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\"\x0e\n" +
-	"\fRatesRequest\"\xc7\x01\n" +
+	"\fRatesRequest\"\xf0\x01\n" +
 	"\rRatesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x1b\n" +
@@ -1195,7 +1214,8 @@ const file_ledger_moves_proto_rawDesc = "" +
 	"\vurgent_slot\x18\x04 \x01(\x04R\n" +
 	"urgentSlot\x12'\n" +
 	"\x0fwithdrawal_slot\x18\x05 \x01(\x04R\x0ewithdrawalSlot\x12#\n" +
-	"\rtransfer_slot\x18\x06 \x01(\x04R\ftransferSlotB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\rtransfer_slot\x18\x06 \x01(\x04R\ftransferSlot\x12'\n" +
+	"\x05limit\x18\a \x01(\v2\x11.kestrel.v1.LimitR\x05limitB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_ledger_moves_proto_rawDescOnce sync.Once
@@ -1226,31 +1246,34 @@ var file_ledger_moves_proto_goTypes = []any{
 	(*RatesRequest)(nil),        // 12: kestrel.v1.RatesRequest
 	(*RatesResponse)(nil),       // 13: kestrel.v1.RatesResponse
 	nil,                         // 14: kestrel.v1.LookupResponse.ReplacedEntry
-	(*Denomination)(nil),        // 15: kestrel.v1.Denomination
-	(*Moment)(nil),              // 16: kestrel.v1.Moment
-	(*MessageID)(nil),           // 17: kestrel.v1.MessageID
-	(*Withdrawal)(nil),          // 18: kestrel.v1.Withdrawal
+	(*Limit)(nil),               // 15: kestrel.v1.Limit
+	(*Denomination)(nil),        // 16: kestrel.v1.Denomination
+	(*Moment)(nil),              // 17: kestrel.v1.Moment
+	(*MessageID)(nil),           // 18: kestrel.v1.MessageID
+	(*Withdrawal)(nil),          // 19: kestrel.v1.Withdrawal
 }
 var file_ledger_moves_proto_depIdxs = []int32{
 	5,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	1,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	1,  // 2: kestrel.v1.SubmitEachResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	10, // 3: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	10, // 4: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	14, // 5: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
-	15, // 6: kestrel.v1.LookupResponse.asset:type_name -> kestrel.v1.Denomination
-	16, // 7: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	17, // 8: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	18, // 9: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	11, // 10: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	15, // 11: kestrel.v1.Move.asset:type_name -> kestrel.v1.Denomination
-	15, // 12: kestrel.v1.Move.payee_asset:type_name -> kestrel.v1.Denomination
-	16, // 13: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 1: kestrel.v1.SubmitResponse.limit:type_name -> kestrel.v1.Limit
+	1,  // 2: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
+	1,  // 3: kestrel.v1.SubmitEachResponse.answers:type_name -> kestrel.v1.SubmitResponse
+	10, // 4: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	10, // 5: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	14, // 6: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
+	16, // 7: kestrel.v1.LookupResponse.asset:type_name -> kestrel.v1.Denomination
+	17, // 8: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	18, // 9: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	19, // 10: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	11, // 11: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	16, // 12: kestrel.v1.Move.asset:type_name -> kestrel.v1.Denomination
+	16, // 13: kestrel.v1.Move.payee_asset:type_name -> kestrel.v1.Denomination
+	17, // 14: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	15, // 15: kestrel.v1.RatesResponse.limit:type_name -> kestrel.v1.Limit
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ledger_moves_proto_init() }

@@ -311,6 +311,27 @@ groups:
             A majority of the replicas has not got the last confirmed state. The open epoch cannot close until they have. Start a validator
             with a seat. If one is ready, see whether its parts_uploaded_total rises, and look for cannot store in the replicas' logs.
 
+      - alert: AdmissionSlowed
+        expr: max by (limit) (kestrel_ledger_limit{limit=~"guard|guard_calls|block|fuel"}) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Moves come faster than the limit "{{ $labels.limit }}" admits, so low bids wait, and may expire.
+          description: >-
+            kestrel status says what has run out, and until when. The guard admits more once epochs are confirmed by votes, so see which seats
+            are awaited, and whether StateNotRecorded fires. No money is at risk.
+
+      # An epoch that is full closes within a minute.
+      - alert: AdmissionStopped
+        expr: max by (limit) (kestrel_ledger_limit{limit=~"guard_full|epoch|epoch_deposits"}) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The limit "{{ $labels.limit }}" keeps moves from being saved, whatever their tips.
+          description: >-
+            Each block still takes its reserved withdrawals. kestrel status says what has run out, and until when. Room comes with the next record
+            or close, so start a validator with a seat if none is ready. Below edition 5, ordinary traffic can cause this.
+
       # Promise 2. A replica that lags may not have seen the payouts, so only those that serve count.
       - alert: PayoutsStopped
         expr: max(kestrel_ledger_payouts_stopped and kestrel_ledger_serving == 1) == 1

@@ -74,6 +74,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="StateNotRecorded"}', value: 1}
 
+  - name: a limit that lifts with each close alerts nobody, and one that stays does
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_limit{instance="a", limit="epoch"}', values: 1 0 1 0 1 0 1 0}
+      - {series: 'kestrel_ledger_limit{instance="a", limit="guard"}', values: 1x7}
+      - {series: 'kestrel_ledger_limit{instance="a", limit="guard_full"}', values: 0 0 0 1x4}
+    promql_expr_test:
+      - expr: count by (alertname, limit) (max_over_time(ALERTS{alertstate="firing"}[7m]))
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="AdmissionSlowed", limit="guard"}', value: 1}
+          - {labels: '{alertname="AdmissionStopped", limit="guard_full"}', value: 1}
+
   - name: the ledger is stalled only if every replica is
     interval: 10s
     input_series:

@@ -93,6 +93,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 		s.Gauge("probed_peers", "The other replicas that echo this one's probes.", float64(link.Sound))
 	}
 	r.room.Scrape(s)
+	r.queries.ScrapeLimit(s)
 	r.witnesses.Scrape(s)
 	s.Gauge("block_age_seconds", "Time since a block was applied.", r.applied.BlockAge().Seconds())
 	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica's disk lacks.", float64(len(r.supply.Store().Unsaved())))

@@ -71,14 +71,22 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 		// The user's moves all expire at the end of the first lifetime, and three records take longer than the usual one.
 		return newDefaultStream(t, func(c *chain.Constants) { c.RecordEpochs, c.MoveLifetime = 44, 1000 })
 	}
+	// On this short trace every eighth block calls for a record, so the state that it wants is not the oldest or the newest of those kept.
+	rolling := func(t *testing.T) *stream {
+		return newDefaultStream(t, func(c *chain.Constants) {
+			c.TraceBits, c.BlockSteps, c.CarrySteps, c.MoveLifetime = 14, 1<<11, 1<<11, 1000
+		})
+	}
 	for name, test := range map[string]struct {
-		start  func(*testing.T) *stream
-		behind bool
+		start   func(*testing.T) *stream
+		behind  bool
+		records int // It is cut off until so many have been made.
 	}{
-		"the first record":                      {older, false},
-		"its one replica is behind":             {older, true},
-		"the first record, with votes":          {voting, false},
-		"its one replica is behind, with votes": {voting, true},
+		"the first record":                           {older, false, 1},
+		"its one replica is behind":                  {older, true, 1},
+		"the first record, with votes":               {voting, false, 1},
+		"its one replica is behind, with votes":      {voting, true, 1},
+		"two records, and its one replica is behind": {rolling, true, 2},
 	} {
 		simulateCase(t, name, func(t *testing.T) {
 			s := test.start(t)
@@ -104,7 +112,10 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 			s.runUntil(func(b *chain.Block) bool { return b.Outcome.Progress.Target > base })
 			s.validatorOf(0, "seat", disk)
 			began := s.height
-			s.runUntil(func(b *chain.Block) bool { return b.Recorded > base })
+			for range test.records {
+				last := base
+				s.runUntil(func(b *chain.Block) bool { base = b.Recorded; return base > last })
+			}
 			s.link("seat", soundPath, reached...)
 			const patience = 3 // That is too soon for it to have given up the older state.
 			if back := s.height; len(honestSigned(s.run(patience))) == 0 {

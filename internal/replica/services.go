@@ -17,6 +17,7 @@ func (r *Replica) openReadSide() {
 	r.queries = &query.Service{
 		Chain: r.chain, Name: r.name, Trial: r.trial, Constants: r.constants, BlockTime: r.blockTime,
 		Applied: r.applied, Reads: r.reads, References: r.references, Endorsers: r.seats.Endorsers, Stall: r.stalled, DisksFull: r.room.RefusingWithdrawals,
+		Rationed:   r.room.Rationing,
 		Witnessing: r.witnesses.Status,
 		Solvency:   &solvency.Auditor{Applied: r.applied, ReadPart: r.supply.ReadPart, Log: r.log},
 	}
@@ -29,7 +30,7 @@ func (r *Replica) openReadSide() {
 func (r *Replica) openIntake() {
 	r.intake = &intake.Service{
 		Chain: r.chain, Constants: r.constants, Applied: r.applied, Reads: r.reads, References: r.references, Room: r.room, Member: r.member,
-		Refused: r.metrics.refused, AnswerSeconds: r.metrics.answerSeconds, Log: r.log,
+		Limit: r.queries.Limit, Refused: r.metrics.refused, AnswerSeconds: r.metrics.answerSeconds, Log: r.log,
 		Leader: leader.Config{
 			BlockTime: r.blockTime, Applied: r.applied, Member: r.member, Seats: r.seats, Witnesses: r.witnesses,
 			HeldByMajority: r.supply.HeldByMajority, Metrics: r.metrics.leader, Log: r.log,

@@ -27,6 +27,7 @@ func settlementWith(pending uint64) seatwire.Settlement {
 	}
 	s := seatwire.Settlement{Confirmed: 9, Paid: 8, Target: 7, TargetEnd: chain.StateRoot{1}, Latest: epoch(9), Before: chain.Hash{2}, Short: []uint64{5}, NextTerms: chain.Hash{5}}
 	s.Previous = seatwire.Previous{Back: 3, Root: chain.StateRoot{8}}
+	s.Between = []seatwire.Previous{{Back: 2, Root: chain.StateRoot{9}}, {Back: 1, Root: chain.StateRoot{10}}}
 	s.Latest.Start, s.Latest.End = chain.StateRoot{6}, chain.StateRoot{7}
 	for i := range pending {
 		s.Pending = append(s.Pending, epoch(10+i))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
@@ -35,6 +36,7 @@ type Service struct {
 	Member     *consensus.Member
 	Leader     leader.Config
 
+	Limit         func() *api.Limit  // It says why moves wait, or is nil.
 	Refused       func(chain.Reason) // It counts each answer that is not chain.OK.
 	AnswerSeconds prometheus.Observer
 	Log           *slog.Logger

@@ -29,7 +29,7 @@ type item struct {
 
 	leader.Decision // Only its height is of use until it is decided.
 	decided         bool
-	final           bool   // No further step can change its answer.
+	final           bool // No further step can change its answer.
 	answered        bool
 	screened        uint64 // The ledger had this height before the first copy went to a leader.
 	copies          int    // So many went.
@@ -146,6 +146,9 @@ func (in *Service) answer(f *item, took time.Duration) *api.SubmitResponse {
 		}
 		answer.Receipts[i] = api.NewReceipt(receipt)
 		in.Refused(receipt.Reason)
+		if receipt.Reason == chain.Busy || receipt.Reason == chain.Expired {
+			answer.Limit = in.Limit()
+		}
 	}
 	in.AnswerSeconds.Observe(took.Seconds())
 	return answer

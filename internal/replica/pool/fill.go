@@ -84,6 +84,9 @@ func (f *filling[T]) serveAll() {
 	sure := min(half, int(c.BlockReserve()/abi.BasicAllowance+1)/2)
 	most := max(sure, u.mostFree(c))
 	messages, _ := f.ledger.Room()
+	if f.ledger.Limit() == ledger.GuardRate { // Bidders would use up the guard's room long before their half of the slots.
+		sure = max(sure, min(half, most, int(messages)/2))
+	}
 	f.serveQuotedFirst(min(f.room()-min(half, most, free.len()), int(messages)-min(sure, free.len()), u.ration.Paid/2))
 	taken := f.serve(sure, freeQueue)
 	f.serve(f.room()-min(half-taken, most-taken, free.len()), paying...)

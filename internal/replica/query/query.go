@@ -46,12 +46,14 @@ type Service struct {
 	Endorsers func() (epoch uint64, owners []chain.Key)
 	Stall     func() error
 	DisksFull func() bool // See forecast.Observed.
+	Rationed  func() bool // It reports whether the disks are so short that users are rationed.
 	// Witnessing describes the witnesses of a ledger whose lock is held.
 	Witnessing func(*ledger.Ledger) *api.Witnessing
 
 	streams   atomic.Int64
 	game      describedGames
 	endorsers atomic.Pointer[forecast.Endorsers]
+	limit     atomic.Pointer[limitAt]
 }
 
 // Streams counts the open calls of Follow.
@@ -107,6 +109,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.Debts, answer.UnpaidEpochs = l.DebtSum(), unpaidEpochs(l)
 	})
 	if err == nil {
+		answer.Forecast.Limit = q.Limit()
 		answer.ReferenceBlocks, err = q.References.Remembered(ctx)
 	}
 	return answer, err

@@ -22,6 +22,6 @@ func (q *Service) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 	going := head.Rates
 	return &api.RatesResponse{
 		Height: head.Height, Slot: going.Slot, CallUnit: going.CallUnit, UrgentSlot: going.UrgentSlot,
-		WithdrawalSlot: going.WithdrawalSlot, TransferSlot: going.TransferSlot,
+		WithdrawalSlot: going.WithdrawalSlot, TransferSlot: going.TransferSlot, Limit: q.Limit(),
 	}, nil
 }

@@ -66,7 +66,8 @@ func (g *Guard) Spend(height uint64, given, left rates.Ration) {
 	}
 }
 
-func (g *Guard) isRationing() bool {
+// Rationing reports whether the disks are so short of room that users are rationed.
+func (g *Guard) Rationing() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.rationing

@@ -85,7 +85,7 @@ func TestADiskWithRoomIsNotRationed(t *testing.T) { // bug 2483
 	}
 	g, shared := guardOf(devnet), formatted(1000e9, 800e9)
 	shared.held = 0
-	if g.see(shared); g.isRationing() {
+	if g.see(shared); g.Rationing() {
 		t.Error("an empty archive is rationed for the other files on its disk")
 	}
 }

@@ -244,7 +244,7 @@ func (g *Guard) Mount(mux *http.ServeMux) {
 // Scrape gives the metrics. A disk that cannot say has no size there, so that it does not pass for a full one.
 func (g *Guard) Scrape(s *scrape.Readings) {
 	s.Flag("disks_refusing", "1 while users' moves are refused, because the replicas' disks are nearly full.", g.Refusing())
-	s.Flag("disks_rationing", "1 while users' moves beyond a burst are rationed, so that the replicas' disks last the retention.", g.isRationing())
+	s.Flag("disks_rationing", "1 while users' moves beyond a burst are rationed, so that the replicas' disks last the retention.", g.Rationing())
 	s.Gauge("disk_needed_bytes", "The room that disputes and rationed users can take within the retention, or 0 if that is forever.", g.needs().Needed)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
 		s.Gauge("disk_free_bytes", "The room left on the disk that holds the blocks.", float64(m.AvailBytes))

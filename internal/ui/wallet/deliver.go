@@ -165,6 +165,9 @@ func (w *Wallet) awaitCalm(ctx context.Context, kind chain.Kind) error {
 		if !crowded {
 			break
 		}
+		if !told && rates.Limit != nil {
+			w.note("%s", rates.Limit.Why)
+		}
 		if !told {
 			w.note("It is waiting its turn, and this command keeps trying. To skip the queue takes a tip of %s, from the ledger balance and within --max-tip.",
 				phrase.Dollars(rates.For(kind)))

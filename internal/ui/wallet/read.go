@@ -136,6 +136,9 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	if rates, err := ask(ctx, w, w.Ledger.Rates); err == nil { // the rest is worth showing without them
 		fmt.Fprintf(&text, "Tips     %s for a slot, and %s for a call's unit\n", phrase.Dollars(rates.Slot), phrase.Dollars(rates.CallUnit))
 	}
+	if limit := s.Forecast.GetLimit(); limit != nil {
+		fmt.Fprintf(&text, "Limit    %s\n", limit.Why)
+	}
 	switch f := s.Forecast; {
 	case f.GetDelayed():
 		fmt.Fprintf(&text, "Delayed  No time can be promised for a new withdrawal. %s\n", f.Why)

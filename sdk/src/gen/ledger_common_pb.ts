@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_common.proto.
  */
 export const file_ledger_common: GenFile = /*@__PURE__*/
-  fileDesc("ChNsZWRnZXJfY29tbW9uLnByb3RvEgprZXN0cmVsLnYxIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCI8CgxEZW5vbWluYXRpb24SCgoCaWQYASABKAkSDgoGc3ltYm9sGAIgASgJEhAKCGRlY2ltYWxzGAMgASgNKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAZCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("ChNsZWRnZXJfY29tbW9uLnByb3RvEgprZXN0cmVsLnYxIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCJFCgVMaW1pdBIMCgRuYW1lGAEgASgJEgsKA3doeRgCIAEoCRIhCgV1bnRpbBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50IjwKDERlbm9taW5hdGlvbhIKCgJpZBgBIAEoCRIOCgZzeW1ib2wYAiABKAkSEAoIZGVjaW1hbHMYAyABKA0qjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBkInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -70,6 +70,41 @@ export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
   messageDesc(file_ledger_common, 1);
 
 /**
+ * Limit says why moves wait to be saved. docs/guard.md lists the names.
+ *
+ * @generated from message kestrel.v1.Limit
+ */
+export type Limit = Message<"kestrel.v1.Limit"> & {
+  /**
+   * Such as "guard", "epoch" or "block".
+   *
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * Sentences for a user, which say whether a tip can help.
+   *
+   * @generated from field: string why = 2;
+   */
+  why: string;
+
+  /**
+   * The block by which it is expected to lift. Left out if there is no telling.
+   *
+   * @generated from field: kestrel.v1.Moment until = 3;
+   */
+  until?: Moment | undefined;
+};
+
+/**
+ * Describes the message kestrel.v1.Limit.
+ * Use `create(LimitSchema)` to create a new message.
+ */
+export const LimitSchema: GenMessage<Limit> = /*@__PURE__*/
+  messageDesc(file_ledger_common, 2);
+
+/**
  * Denomination names another asset than dollars, and says how to show it.
  *
  * A field that holds cents never holds anything else. Where a message's `asset` is set, those of its
@@ -101,7 +136,7 @@ export type Denomination = Message<"kestrel.v1.Denomination"> & {
  * Use `create(DenominationSchema)` to create a new message.
  */
 export const DenominationSchema: GenMessage<Denomination> = /*@__PURE__*/
-  messageDesc(file_ledger_common, 2);
+  messageDesc(file_ledger_common, 3);
 
 /**
  * @generated from enum kestrel.v1.Stage
