@@ -43,6 +43,11 @@ type Alarms struct {
 // all the watchers for theirs at once. Providers answer as watchers do, so dial them with DialWatcher too.
 // The ledger cannot tell that a lie has won, or that a guest has lost money; only they can.
 func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*Watcher) Alarms {
+	return GatherAlarmsOf(ctx, status, nil, watchers...)
+}
+
+// GatherAlarmsOf is GatherAlarms before a deposit of any asset, which Client.Asset has just given. It adds the alarms that concern only that.
+func GatherAlarmsOf(ctx context.Context, status *api.StatusResponse, asset *api.Asset, watchers ...*Watcher) Alarms {
 	ctx, cancel := context.WithTimeout(ctx, alarmPatience)
 	defer cancel()
 	answers, failures := make([]*api.WatcherStatus, len(watchers)), make([]error, len(watchers))
@@ -53,7 +58,7 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 	asking.Wait()
 
 	all := Alarms{Raised: []Alarm{}, Threats: []Alarm{}, Unheard: []Alarm{}}
-	if text := status.GetAlarm(); text != "" {
+	if text := cmp.Or(status.GetAlarm(), asset.GetAlarm()); text != "" {
 		all.Raised = append(all.Raised, Alarm{"the ledger", text})
 	}
 	for i, w := range watchers {
@@ -62,6 +67,8 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), failures[i].Error()})
 		case s.Alarm != "":
 			all.Raised = append(all.Raised, Alarm{w.Addr(), s.Alarm})
+		case s.AssetAlarms[asset.GetNumber()] != "":
+			all.Raised = append(all.Raised, Alarm{w.Addr(), s.AssetAlarms[asset.GetNumber()]})
 		case !s.Vouches && (!s.VouchesForKept || !status.GetTrustedGuest()):
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), cmp.Or(s.Doubt, s.Why, "it gives no reason, so it may need an upgrade")})
 		}

@@ -100,14 +100,17 @@ func (c *Client) Bid(ctx context.Context, signer crypto.Signer, o Order) (chain.
 }
 
 // LimitAccountFee gives a payment that names no MaxAccountFee a quarter more than the
-// present price of an account, which may rise while it waits. It returns any other move as it is.
+// present price of the accounts that it could open, which may rise while it waits. It returns any other move as it is.
 func LimitAccountFee(move chain.Move, price uint64) chain.Move {
 	if pay, ok := move.(chain.Pay); ok && pay.MaxAccountFee == 0 {
-		pay.MaxAccountFee = max(price+price/4, 1) // On any other move, a limit of 0 opens no account, even a free one.
+		pay.MaxAccountFee = UsualAccountFee(mostAccounts(pay.InAsset.Asset), price)
 		return pay
 	}
 	return move
 }
+
+// UsualAccountFee is a MaxAccountFee for opening some accounts at a price. It is never 0, which opens no account, even a free one.
+func UsualAccountFee(accounts, price uint64) uint64 { return max(accounts*(price+price/4), 1) }
 
 // auction is one order's bidding for a place in a block.
 type auction struct {
@@ -146,7 +149,7 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 	if a.order.Move.Kind().Game() || a.order.Conditions.Free {
 		return 0, 0, nil
 	}
-	account, err := a.client.Account(ctx, a.order.Sender)
+	payer, err := a.client.payer(ctx, a.order.Sender, a.order.Move)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -154,8 +157,8 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 	if err != nil {
 		return 0, 0, err
 	}
-	if own := account.Account; own != nil && a.order.Conditions.LeavesFee {
-		own.Balance -= min(own.Balance, a.constants.MoveFee)
+	if payer != nil && a.order.Conditions.LeavesFee {
+		payer.Balance -= min(payer.Balance, a.constants.MoveFee)
 	}
 	move := a.order.Move
 	if AccountFeeLimit(move) > 0 && rates.For(move.Kind()) > 0 {
@@ -163,18 +166,14 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 			return 0, 0, err
 		}
 	}
-	return chooseTip(a.constants, rates, account.Account, move, a.client.maxTip, a.outbid), rates.For(move.Kind()), nil
+	return chooseTip(a.constants, rates, payer, move, a.client.maxTip, a.outbid), rates.For(move.Kind()), nil
 }
 
 // asCharged lowers a move's limit on the price of an account to what the ledger would charge,
 // since the rest may go to the tip. The result is for choosing the tip, and is never signed.
 func (a *auction) asCharged(ctx context.Context, move chain.Move) (chain.Move, error) {
-	to, _ := chain.Money(move)
-	recipient, err := a.client.Account(ctx, to)
-	if recipient.GetAccount() != nil {
-		return WithAccountFeeLimit(move, 0), err
-	}
-	return WithAccountFeeLimit(move, min(AccountFeeLimit(move), a.price)), err
+	accounts, err := a.client.AccountsToOpen(ctx, chain.Recipient(move))
+	return WithAccountFeeLimit(move, min(AccountFeeLimit(move), accounts*a.price)), err
 }
 
 // AccountFeeLimit is a move's MaxAccountFee, or 0 if its kind has none.
@@ -242,13 +241,14 @@ func fromStake(sender *api.Account, move chain.Move) uint64 {
 	return 0
 }
 
-// mostCost is the most that a move costs its sender, besides its tip.
+// mostCost is the most cents that a move costs its sender, besides its tip.
 func mostCost(c chain.Constants, move chain.Move) uint64 {
 	var amount uint64
 	switch move.(type) {
-	case chain.Pay, chain.Deposit, chain.Stake:
-		_, amount = chain.Money(move)
+	case chain.Pay, chain.Deposit, chain.Stake, chain.Burn:
+		amount = chain.SumOf(move).Cents()
 	}
-	limit := max(AccountFeeLimit(move), chain.RoomOf(move).MaxFee) // No move has both.
+	forAccounts, forRoom := AccountFeeLimit(move), chain.RoomOf(move).MaxFee
+	limit := max(forAccounts+forRoom, forAccounts, forRoom) // The sum may wrap.
 	return max(amount+c.MoveFee*chain.Units(move)+limit, amount, limit)
 }

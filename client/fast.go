@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// FastExit is a withdrawal that is to be sold, and those who may buy it.
+// FastExit is a withdrawal of dollars that is to be sold, and those who may buy it.
 type FastExit struct {
 	Chain     chain.ID
 	Constants chain.Constants
@@ -228,7 +228,7 @@ func (s *selling) arrives(q chain.Quote, tip uint64) uint64 {
 	return rest - min(rest, tip)
 }
 
-func dollars(cents uint64) string { return fmt.Sprintf("$%d.%02d", cents/100, cents%100) }
+func dollars(cents uint64) string { return chain.Denomination{}.Format(cents) }
 
 // choose picks the quotes to carry, given the ledger's height. Those providers that have
 // failed least go in, however cheap the others are, so bait can waste only a few tries.

@@ -47,19 +47,24 @@ func repeatsAdjustment(request *api.FeedRequest, page *api.FeedResponse) bool {
 // have done. A page may have no events. After a failure it yields the error and asks again, unless ctx is over or EndsFeed is true of it.
 // After a restore that has undone its cursor, it ends with an *UndoneError.
 func FollowFeed(ctx context.Context, source FeedSource, key chain.Key, cursor string) iter.Seq2[*api.FeedResponse, error] {
-	return followFeed(ctx, source, key.String(), "", cursor)
+	return FollowFeedOf(ctx, source, chain.Holder{Key: key}, cursor)
+}
+
+// FollowFeedOf is FollowFeed for any asset. Each asset has a feed of its own, so keep a cursor for each, and credit an event's CreditValue.
+func FollowFeedOf(ctx context.Context, source FeedSource, h chain.Holder, cursor string) iter.Seq2[*api.FeedResponse, error] {
+	return followFeed(ctx, source, &api.FeedRequest{Key: h.Key.String(), Asset: assetField(h.Asset)}, cursor)
 }
 
 // FollowEvents is FollowFeed for an application. Each entry is a call in which it emitted events, and has those in its AppCall.
 func FollowEvents(ctx context.Context, watcher *Watcher, app chain.AppID, cursor string) iter.Seq2[*api.FeedResponse, error] {
-	return followFeed(ctx, watcher, "", app.String(), cursor)
+	return followFeed(ctx, watcher, &api.FeedRequest{App: app.String()}, cursor)
 }
 
-func followFeed(ctx context.Context, source FeedSource, key, app, cursor string) iter.Seq2[*api.FeedResponse, error] {
+func followFeed(ctx context.Context, source FeedSource, of *api.FeedRequest, cursor string) iter.Seq2[*api.FeedResponse, error] {
 	return func(yield func(*api.FeedResponse, error) bool) {
 		for cursor := cursor; ; {
 			limited, cancel := context.WithTimeout(ctx, onlyTryPatience)
-			page, err := source.Feed(limited, &api.FeedRequest{Key: key, App: app, Cursor: cursor})
+			page, err := source.Feed(limited, &api.FeedRequest{Key: of.Key, Asset: of.Asset, App: of.App, Cursor: cursor})
 			cancel()
 			if err != nil && (!yield(nil, err) || EndsFeed(err) || ctx.Err() != nil) {
 				return

@@ -39,12 +39,12 @@ func (c *Client) PlanRefill(ctx context.Context, sender chain.Key, move chain.Mo
 			return r, err
 		}
 	}
-	account, err := c.Account(ctx, sender)
-	balance, cost, fee := account.GetAccount().GetBalance(), mostCost(status.Constants.Chain(), LimitRoomFee(move, status)), status.Constants.GetMoveFee()
+	payer, err := c.payer(ctx, sender, move)
+	balance, cost, fee := payer.GetBalance(), mostCost(status.Constants.Chain(), LimitRoomFee(move, status)), status.Constants.GetMoveFee()
 	if err != nil || balance >= cost+fee {
 		return r, err
 	}
-	free := move.Kind() == chain.KindWithdraw && cost == fee && account.GetAccount().GetFreeWithdrawal()
+	free := move.Kind() == chain.KindWithdraw && cost == fee && payer.GetFreeWithdrawal()
 	r = Refill{Amount: cost + spareFees*fee - balance, Spare: free || balance >= cost}
 	if w := last.Withdrawals; len(w) > 0 && w[0].To == sender.String() && w[0].Sale == nil && !w[0].Stage.Final() {
 		err = r.UnderWay.UnmarshalText([]byte(w[0].Id))
@@ -52,7 +52,7 @@ func (c *Client) PlanRefill(ctx context.Context, sender chain.Key, move chain.Mo
 	return r, err
 }
 
-// CoverFees lets money in Kestrel pay for a move. If the ledger balance is short, it makes a Refill and waits until
+// CoverFees lets dollars in Kestrel pay for a move. If the ledger balance is short, it makes a Refill and waits until
 // that is paid. With nothing on the ledger, that takes the free withdrawal, and is chain.NoFunds while that is spent.
 // It is safe to call again, since it first waits for such a withdrawal that is under way.
 // It fails with chain.FeeRaised rather than make a refill at a fee that rose while it waited.

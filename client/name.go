@@ -95,14 +95,20 @@ func (c *Client) FindPayment(ctx context.Context, sender chain.Key, name string)
 		return nil, errNoReference
 	}
 	p := paymentNamed(sender, name)
-	if _, err := c.findPayments(ctx, sender, []*Payment{p}, nil); err != nil {
+	if _, err := c.findPayments(ctx, sender, []*Payment{p}, recipients{}); err != nil {
 		return nil, err
 	}
 	return p, nil
 }
 
-// findPayments fills in some payments, and says which of up to api.MaxBatch addresses have no account.
-func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []*Payment, addresses []string) (unknown []string, _ error) {
+// recipients are up to api.MaxBatch addresses that are to be paid in one asset.
+type recipients struct {
+	addresses []string
+	asset     chain.AssetID
+}
+
+// findPayments fills in some payments, and says how many accounts must be opened to pay each recipient.
+func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []*Payment, to recipients) (map[string]uint64, error) {
 	type search struct {
 		payment    *Payment
 		references []chain.ReferenceHash
@@ -111,8 +117,10 @@ func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []
 	for _, p := range payments {
 		queue = append(queue, search{p, p.references()})
 	}
-	for ; len(queue) > 0; addresses = nil {
-		request, asked := &api.LookupRequest{Sender: sender.String(), Keys: addresses}, map[chain.ReferenceHash]*Payment{}
+	toOpen := map[string]uint64{}
+	for ; len(queue) > 0; to = (recipients{}) {
+		request := &api.LookupRequest{Sender: sender.String(), Keys: to.addresses, Asset: assetField(to.asset)}
+		asked := map[chain.ReferenceHash]*Payment{}
 		// A name's references go in one call, so that all are answered as of one block.
 		for ; len(queue) > 0 && len(request.References)+len(queue[0].references) <= api.MaxBatch; queue = queue[1:] {
 			for _, reference := range queue[0].references {
@@ -123,7 +131,12 @@ func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []
 		if err != nil {
 			return nil, err
 		}
-		unknown = append(unknown, answer.UnknownKeys...)
+		for _, address := range answer.KeysWithoutPurse {
+			toOpen[address] = 1
+		}
+		for _, address := range answer.UnknownKeys {
+			toOpen[address] = mostAccounts(to.asset)
+		}
 		for reference, payment := range asked {
 			var by chain.ReferenceHash
 			if text, ok := answer.Replaced[reference.String()]; ok && slices.Contains(payment.references(), reference) && by.UnmarshalText([]byte(text)) == nil {
@@ -142,7 +155,7 @@ func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []
 			}
 		}
 	}
-	return unknown, nil
+	return toOpen, nil
 }
 
 // facts are what is known of a name to a client that stores nothing, and that replaces no payment.

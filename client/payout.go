@@ -23,7 +23,7 @@ import (
 type PayoutRow struct {
 	Reference string
 	To        chain.Key
-	Amount    uint64
+	Amount    uint64 // in cents
 	Tag       chain.Tag
 	// MaxAccountFee is the most to pay for opening the recipient's account. With 0, the recipient must have one.
 	MaxAccountFee uint64
@@ -31,6 +31,22 @@ type PayoutRow struct {
 	// are not known. Unless the ledger has the row, its Reason is chain.ReferenceForgotten if the ledger's memory is shorter.
 	Since  uint64
 	Cursor string
+	// InAsset takes the place of Amount if the asset is not dollars. All the rows of one call must be of the same asset.
+	InAsset chain.Sum
+}
+
+// Sum is the row's money, in any asset.
+func (r PayoutRow) Sum() chain.Sum { return chain.SumOf(r.move()) }
+
+// WithSum returns the row with other money, of any asset.
+func (r PayoutRow) WithSum(sum chain.Sum) PayoutRow {
+	move := chain.WithSum(chain.Withdraw{}, sum).(chain.Withdraw)
+	r.Amount, r.InAsset = move.Amount, move.InAsset
+	return r
+}
+
+func (r PayoutRow) move() chain.Withdraw {
+	return chain.Withdraw{To: r.To, Amount: r.Amount, InAsset: r.InAsset, Tag: r.Tag, MaxAccountFee: r.MaxAccountFee}
 }
 
 // PayoutResult is what has become of a row. It is zero if the row is not known to be saved or refused.
@@ -45,6 +61,8 @@ type PayoutResult struct {
 	OddName error
 	// Opens is set by CheckPayout if the row would open its recipient's account.
 	Opens bool
+	// NewAccounts is then how many accounts that takes, as in AccountsToOpen.
+	NewAccounts uint64
 
 	since *uint64 // the first block that may hold an earlier try, if there was one
 }
@@ -56,19 +74,21 @@ func (r PayoutResult) Refused() bool { return !r.Saved() && r.Reason != chain.OK
 func (r PayoutResult) Forgotten() bool { return r.Reason == chain.ReferenceForgotten }
 
 func (r PayoutRow) order(sender chain.Key) Order {
-	return Order{Sender: sender, Reference: FirstReference(sender, r.Reference), Move: chain.Withdraw{To: r.To, Amount: r.Amount, Tag: r.Tag, MaxAccountFee: r.MaxAccountFee}}
+	return Order{Sender: sender, Reference: FirstReference(sender, r.Reference), Move: r.move()}
 }
 
 func checkRows(rows []PayoutRow) error {
 	seen := make(map[string]bool, len(rows))
 	for i, row := range rows {
 		name := Spellings(row.Reference)[0]
-		switch err := (chain.Extras{Tag: row.Tag}).Validate(); {
+		switch err := chain.CheckFields(row.move()); {
 		case err != nil:
 			return fmt.Errorf("rows[%d]: %w", i, err)
 		case name == "":
 			return fmt.Errorf("rows[%d]: %w", i, errNoReference)
-		case row.Amount == 0:
+		case row.Sum().Asset != rows[0].Sum().Asset:
+			return fmt.Errorf("rows[%d]: it is of another asset than the first row; pay each asset in a call of its own", i)
+		case row.Sum().Units == 0:
 			return fmt.Errorf("rows[%d]: the amount is zero", i)
 		case seen[name]:
 			return fmt.Errorf("rows[%d]: an earlier row has the reference %q too", i, row.Reference)
@@ -102,19 +122,19 @@ func (c *Client) CheckPayout(ctx context.Context, sender chain.Key, rows []Payou
 }
 
 func (c *Client) lookUp(ctx context.Context, memory *Memory, sender chain.Key, rows []PayoutRow, results []PayoutResult) error {
-	payments, recipients := make([]*Payment, len(rows)), make([]string, len(rows))
+	payments, to := make([]*Payment, len(rows)), recipients{make([]string, len(rows)), rows[0].Sum().Asset}
 	for i, row := range rows {
-		payments[i], recipients[i] = paymentNamed(sender, row.Reference), row.To.String()
+		payments[i], to.addresses[i] = paymentNamed(sender, row.Reference), row.To.String()
 	}
-	unknown, err := c.findPayments(ctx, sender, payments, recipients)
+	toOpen, err := c.findPayments(ctx, sender, payments, to)
 	for i := 0; i < len(rows) && err == nil; i++ {
-		results[i], err = rows[i].result(ctx, memory, sender, payments[i], slices.Contains(unknown, recipients[i]))
+		results[i], err = rows[i].result(ctx, memory, sender, payments[i], toOpen[to.addresses[i]])
 	}
 	return err
 }
 
 // result is what can be said of a row before it is sent.
-func (r PayoutRow) result(ctx context.Context, memory *Memory, sender chain.Key, p *Payment, newRecipient bool) (result PayoutResult, err error) {
+func (r PayoutRow) result(ctx context.Context, memory *Memory, sender chain.Key, p *Payment, toOpen uint64) (result PayoutResult, err error) {
 	order, try := r.order(sender), Try{r.Since, r.Cursor}
 	facts := p.facts(r.Reference, order)
 	if facts.Tried = try != (Try{}); facts.Tried && p.Move == nil {
@@ -132,13 +152,13 @@ func (r PayoutRow) result(ctx context.Context, memory *Memory, sender chain.Key,
 	case d.Action != once.Send:
 		result.Move, result.NamedAt = p.Move, p.namedAt
 		result.Receipt, err = receiptFor(order, p.Move)
-	case !newRecipient:
+	case toOpen == 0:
 	case r.To.SmallOrder():
 		result.Reason = chain.UnsafeKey
 	case r.MaxAccountFee == 0:
 		result.Reason = chain.UnknownAccount
 	default:
-		result.Opens = true
+		result.Opens, result.NewAccounts = true, toOpen
 	}
 	return result, err
 }

@@ -36,6 +36,9 @@ func asking[Request any, Answer interface{ GetHeight() uint64 }](
 		if err != nil {
 			return err
 		}
+		if err := checkAsset(request, a); err != nil {
+			return err
+		}
 		if a.GetHeight() < floor {
 			return c.whyBehind(ctx, r, began, floor)
 		}
@@ -131,10 +134,15 @@ func (c *Client) Withdrawal(ctx context.Context, id chain.MoveID) (*api.Withdraw
 	return query(ctx, c, api.LedgerClient.Withdrawal, &api.WithdrawalRequest{Id: id.String()})
 }
 
-// Withdrawals lists at most limit of those that an account sent, newest first.
+// Withdrawals lists at most limit of those in dollars that an account sent, newest first.
 // To go on, pass the id of the last as before; the zero id starts at the newest.
 func (c *Client) Withdrawals(ctx context.Context, key chain.Key, before chain.MoveID, limit uint32) (*api.WithdrawalsResponse, error) {
-	request := &api.WithdrawalsRequest{Key: key.String(), Limit: limit}
+	return c.WithdrawalsOf(ctx, chain.Holder{Key: key}, before, limit)
+}
+
+// WithdrawalsOf is Withdrawals for any asset.
+func (c *Client) WithdrawalsOf(ctx context.Context, h chain.Holder, before chain.MoveID, limit uint32) (*api.WithdrawalsResponse, error) {
+	request := &api.WithdrawalsRequest{Key: h.Key.String(), Asset: assetField(h.Asset), Limit: limit}
 	if before != (chain.MoveID{}) {
 		request.Before = before.String()
 	}
@@ -158,7 +166,12 @@ func (c *Client) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedR
 
 // Debts says what the escrow owes and cannot yet pay, and to whom.
 func (c *Client) Debts(ctx context.Context) (*api.DebtsResponse, error) {
-	return query(ctx, c, api.LedgerClient.Debts, &api.DebtsRequest{})
+	return c.DebtsOf(ctx, chain.AssetID{})
+}
+
+// DebtsOf is Debts for the escrow of any asset.
+func (c *Client) DebtsOf(ctx context.Context, asset chain.AssetID) (*api.DebtsResponse, error) {
+	return query(ctx, c, api.LedgerClient.Debts, &api.DebtsRequest{Asset: assetField(asset)})
 }
 
 // Rates says what to bid for a place in the next block.

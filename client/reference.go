@@ -74,7 +74,7 @@ func (c *Client) Recall(ctx context.Context, o Order) (chain.Receipt, error) {
 		return receipt, err
 	}
 	p := &Payment{tries: triesFrom(o.Sender, o.Reference)}
-	if _, err := c.findPayments(ctx, o.Sender, []*Payment{p}, nil); err != nil || p.Move == nil {
+	if _, err := c.findPayments(ctx, o.Sender, []*Payment{p}, recipients{}); err != nil || p.Move == nil {
 		return receipt, err
 	}
 	found, err := receiptFor(o, p.Move)

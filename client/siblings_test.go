@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -29,9 +30,7 @@ func (takes readsOnly) RoundTrip(request *http.Request) (*http.Response, error) 
 var failingCalls = map[string]func(context.Context, *client.Client){
 	"a move": func(ctx context.Context, c *client.Client) { _, _ = c.SubmitRaw(ctx, nil) },
 	"a stream": func(ctx context.Context, c *client.Client) {
-		for range c.Follow(ctx, 0) {
-			return
-		}
+		_ = maps.Collect(c.Follow(ctx, 0))
 	},
 }
 

@@ -40,13 +40,30 @@ func plainLine(text string) string {
 	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }), " ")
 }
 
-// tameTexts makes a plain line of each text in a message that holds nothing nested.
+// tameTexts makes a plain line of each text in a message, however deep it lies.
 func tameTexts(message proto.Message) {
 	m := message.ProtoReflect()
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		if text, ok := value.Interface().(string); ok {
-			m.Set(field, protoreflect.ValueOfString(fmt.Sprintf("%.1000s", plainLine(text))))
-		}
+		m.Set(field, tamed(value))
 		return true
 	})
+}
+
+func tamed(value protoreflect.Value) protoreflect.Value {
+	switch v := value.Interface().(type) {
+	case string:
+		return protoreflect.ValueOfString(fmt.Sprintf("%.1000s", plainLine(v)))
+	case protoreflect.Message:
+		tameTexts(v.Interface())
+	case protoreflect.List:
+		for i := range v.Len() {
+			v.Set(i, tamed(v.Get(i)))
+		}
+	case protoreflect.Map:
+		v.Range(func(key protoreflect.MapKey, item protoreflect.Value) bool {
+			v.Set(key, tamed(item))
+			return true
+		})
+	}
+	return value
 }

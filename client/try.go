@@ -16,16 +16,19 @@ func (w *Watcher) ReadApp(ctx context.Context, id chain.ID, app chain.AppID, off
 // Try runs a call on the watcher's copy of the newest state, and changes nothing. A call with no Allowance gets
 // the most that any may have, and its Room is ignored. Each text in the answer is one plain line, and safe to show.
 func (w *Watcher) Try(ctx context.Context, id chain.ID, from chain.Account, call chain.Call) (*api.TryResponse, error) {
-	answer, err := w.rpc.Try(ctx, &api.TryRequest{
+	request := &api.TryRequest{
 		Chain: id.String(), App: call.App.String(), From: uint32(from),
 		Limit: call.Limit, Argument: call.Argument, Data: []byte(call.Data), Allowance: call.Allowance,
-	})
+		Asset: assetField(call.InAsset.Asset), LimitUnits: call.InAsset.Units,
+	}
+	if call.HasPayee() {
+		request.Payee, request.PayeeAsset = call.Payee.Key.String(), assetField(call.Payee.Asset)
+	}
+	answer, err := w.rpc.Try(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if tameTexts(answer); answer.Report != nil {
-		tameTexts(answer.Report)
-	}
+	tameTexts(answer)
 	return answer, nil
 }
 

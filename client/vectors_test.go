@@ -40,6 +40,8 @@ func TestTheTypeScriptVectorsAreCurrent(t *testing.T) {
 	v.references(t)
 	v.extras(t)
 	v.kernel(t)
+	v.assets(t)
+	v.assetAmounts()
 	if *update {
 		if err := os.WriteFile(vectorsFile, v.text.Bytes(), 0o644); err != nil {
 			t.Fatal(err)
@@ -262,25 +264,8 @@ func (v *vectors) kernel(t *testing.T) {
 		{chain.Deploy{Image: string(image), Room: room}, object{"image": hex.EncodeToString(image), "cells": big(40), "maxRoomFee": big(1_00)}},
 		{chain.BuyRoom{App: app, Room: room}, object{"app": app, "cells": big(40), "maxRoomFee": big(1_00)}},
 	} {
-		secret, rates := v.secret(), &api.RatesResponse{Slot: 2, CallUnit: 3}
-		o := Order{Chain: chain.ID{1}, Sender: chain.KeyOf(secret), Expiry: 9, Move: c.move, Reference: chain.HashReference(chain.KeyOf(secret), "a")}
-		e, err := o.Sign(secret, 7)
-		if err != nil {
-			t.Fatal(err)
-		}
 		c.described["kind"] = c.move.Kind().String()
-		v.add("reference", object{"sender": o.Sender, "name": "a", "reference": o.Reference, "order": o, "intent": o.Intent().String()})
-		v.add("envelope", object{
-			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": c.described, "tip": big(7), "quotes": []object{},
-			"envelope": hex.EncodeToString(e.Encode()),
-		})
-		for _, balance := range []uint64{1_05, 1e6} {
-			v.add("bid", object{
-				"constants": object{"moveFee": big(1)}, "rates": object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit)},
-				"sender": object{"balance": big(balance)}, "move": c.described, "maxTip": big(100), "outbid": 0,
-				"tip": big(chooseTip(chain.Reference(), rates, &api.Account{Balance: balance}, c.move, 100, 0)),
-			})
-		}
+		v.signAndPrice(t, c.move, c.described)
 		for _, sold := range []uint64{0, 1<<17 - 5, abi.HeapCells - 40} {
 			v.add("room", object{"move": c.described, "sold": big(sold), "price": big(RoomPrice(c.move, &api.StatusResponse{CellsSold: sold}))})
 		}

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -25,40 +23,9 @@ type amendCmd struct {
 	Announce amendAnnounceCmd `cmd:"" help:"Send a signed proposal to the ledger, which begins its notice."`
 }
 
-type proposalArg struct {
-	File string `arg:"" type:"path" help:"The proposal's file."`
-}
-
-func (a proposalArg) save(p *council.Proposal) error {
-	draft := a.File + ".new"
-	if err := os.WriteFile(draft, p.Encode(), 0o644); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, a.File); err != nil {
-		return err
-	}
-	fmt.Print(p.Describe())
-	return nil
-}
-
 type amendFlags struct {
-	proposalArg
-	Replicas []string      `required:"" placeholder:"ADDR" help:"The public ports of all the replicas."`
-	Watchers []string      `placeholder:"ADDR" help:"Watchers. Before a move to the kernel, one must say that the escrow covers every balance."`
-	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. With it, replicas of any other chain are refused."`
-	Timeout  time.Duration `default:"5m" env:"-" help:"How long to wait for the replicas."`
-	caFlag
-}
-
-func (f amendFlags) withLedger(ctx context.Context, do func(context.Context, *client.Client) error) error {
-	ledger, _, err := f.dial(f.Replicas, client.WithChain(f.Chain))
-	if err != nil {
-		return err
-	}
-	defer ledger.Close()
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	return do(ctx, ledger)
+	councilFlags
+	Watchers []string `placeholder:"ADDR" help:"Watchers. Before a move to the kernel, one must say that the escrow covers every balance."`
 }
 
 // checkBalances asks the watchers whatever the proposal needs of them.
@@ -72,8 +39,8 @@ func (f amendFlags) checkBalances(ctx context.Context, ledger *client.Client, p 
 
 // propose writes the chain's next amendment, as change makes it.
 func (f amendFlags) propose(ctx context.Context, change func(context.Context, *client.Client, *council.Proposal) error) error {
-	if exists(f.File) {
-		return fmt.Errorf("%s exists, and may hold signatures; name a new file", f.File)
+	if err := f.refuseExisting(); err != nil {
+		return err
 	}
 	return f.withLedger(ctx, func(ctx context.Context, ledger *client.Client) error {
 		p, err := council.Begin(ctx, ledger)
@@ -260,32 +227,14 @@ func (c *amendShowCmd) Run() error {
 	return err
 }
 
-type amendSignCmd struct {
-	proposalArg
-	Key       string `env:"-" xor:"how" required:"" type:"path" placeholder:"FILE" help:"A member's key file. The first council is the chain's authority."`
-	Signature string `env:"-" xor:"how" required:"" placeholder:"HEX" help:"A member's Ed25519 signature of the message that show prints, made elsewhere."`
-}
+type amendSignCmd struct{ memberFlags }
 
 func (c *amendSignCmd) Run() error {
 	p, err := council.Read(c.File)
 	if err != nil {
 		return err
 	}
-	if err := c.sign(p); err != nil {
-		return err
-	}
-	return c.save(p)
-}
-
-func (c *amendSignCmd) sign(p *council.Proposal) error {
-	if c.Key == "" {
-		return p.Add(strings.Join(strings.Fields(trimmed(c.Signature)), "")) // xxd breaks its lines.
-	}
-	secret, err := client.ReadKey(c.Key)
-	if err != nil {
-		return fmt.Errorf("--key: %w", err)
-	}
-	return p.Sign(secret)
+	return c.sign(p)
 }
 
 type amendAnnounceCmd struct {
@@ -309,7 +258,7 @@ func (c *amendAnnounceCmd) Run(unlimited context.Context) error {
 			return err
 		}
 		fmt.Printf("Amendment %d is on the ledger. kestrel status shows what is pending.\n", p.Serial)
-		if err := awaitWitnessed(ctx, ledger, p.Serial); err != nil {
+		if err := awaitWitnessed(ctx, ledger, hasAmendment(p.Serial)); err != nil {
 			return err
 		}
 		seats, err := p.ShortSeats(ctx, ledger)

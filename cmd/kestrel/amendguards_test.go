@@ -78,7 +78,7 @@ func TestARealChainKeepsTimeForAValidatorToRecover(t *testing.T) { // bug 2005
 	// An earlier release would have announced it.
 	p, err := council.Read(filepath.Join(term.dir, "b.json"))
 	must(t, err)
-	flags := amendFlags{Replicas: strings.Split(term.run("echo $KESTREL_REPLICAS"), ","), Timeout: time.Minute}
+	flags := amendFlags{councilFlags: councilFlags{Replicas: strings.Split(term.run("echo $KESTREL_REPLICAS"), ","), Timeout: time.Minute}}
 	must(t, flags.withLedger(term.ctx, p.Announce))
 	term.run(`until [[ $(` + metric + `) == *'"recovery"} 1'* ]]; do sleep 0.1; done`)
 }

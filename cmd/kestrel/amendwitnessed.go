@@ -5,20 +5,31 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 )
 
-// awaitWitnessed returns once old images of the replicas cannot undo an amendment unnoticed. It may have cancelled or replaced another.
-func awaitWitnessed(ctx context.Context, ledger *client.Client, serial uint64) error {
+// hasAmendment goes by the serial alone, since the amendment may have cancelled or replaced another.
+func hasAmendment(serial uint64) func(*api.StatusResponse) error {
+	return func(status *api.StatusResponse) error {
+		if status.Amendments.GetSerial() < serial {
+			return client.ErrRestored
+		}
+		return nil
+	}
+}
+
+// awaitWitnessed returns once old images of the replicas cannot undo a proposal unnoticed. It first asks whether that stands as of the newest status.
+func awaitWitnessed(ctx context.Context, ledger *client.Client, stands func(*api.StatusResponse) error) error {
 	status, err := ledger.Status(ctx)
 	switch {
 	case err != nil:
 	case status.Witnessing == nil:
 		return nil
-	case status.Amendments.GetSerial() < serial:
-		err = client.ErrRestored
 	default:
-		err = ledger.AwaitWitnessed(ctx, status)
+		if err = stands(status); err == nil {
+			err = ledger.AwaitWitnessed(ctx, status)
+		}
 	}
 	if errors.Is(err, client.ErrNoWitnesses) {
 		return nil

@@ -17,6 +17,7 @@ type debtsCmd struct {
 	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
 	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. With it, replicas of any other chain are refused."`
 	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
+	assetFlag
 	caFlag
 	jsonFlag
 }
@@ -29,7 +30,11 @@ func (c *debtsCmd) Run(ctx context.Context) error {
 	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	debts, err := ledger.Debts(ctx)
+	asset, err := ledger.Denomination(ctx, cmp.Or(string(c.Asset), chain.DollarSymbol))
+	if err != nil {
+		return err
+	}
+	debts, err := ledger.DebtsOf(ctx, asset.ID)
 	switch {
 	case err != nil:
 		return err
@@ -44,9 +49,9 @@ func (c *debtsCmd) Run(ctx context.Context) error {
 		return nil
 	}
 	fmt.Printf("At block %d the escrow owes %s in %s, and lacks %s of that.\n",
-		debts.Height, phrase.Dollars(debts.Sum), phrase.Count(int(debts.Count), "debt"), phrase.Dollars(debts.Lacking))
+		debts.Height, debts.SumValue(), phrase.Count(int(debts.Count), "debt"), debts.LackingValue())
 	for _, creditor := range debts.Creditors {
-		fmt.Printf("%s  %s in %s\n", creditor.Key, phrase.Dollars(creditor.Sum), phrase.Count(int(creditor.Count), "debt"))
+		fmt.Printf("%s  %s in %s\n", creditor.Key, debts.OwedTo(creditor), phrase.Count(int(creditor.Count), "debt"))
 	}
 	if debts.More {
 		fmt.Println("Others are owed less.")

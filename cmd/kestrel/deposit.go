@@ -8,15 +8,18 @@ import (
 )
 
 type depositCmd struct {
-	Amount uint64     `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	Amount amount     `arg:"" help:"Such as 25.00, in dollars or in --asset."`
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to credit in Kestrel, if not yourself."`
 	// DespiteAlarm covers a shortfall on a chain without top-ups. It is off by default because the deposit may be lost, and is apart
 	// from --force so that no script passes it by habit. See journal/bugs/bug-761-a-cent-hid-the-lost-deposits.md.
 	DespiteAlarm bool `env:"-" help:"Deposit though an alarm stands, as to cover a shortfall, or though no watcher vouches. The money may be lost."`
+	assetFlag
 	recipientFlags
 	alarmFlags
 	signFlags
 }
+
+func (c *depositCmd) Validate() error { return c.check(c.Amount) }
 
 func (c *depositCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	to, err := c.orOwn(c.To)
@@ -28,5 +31,9 @@ func (c *depositCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 		return err
 	}
 	w.DespiteAlarm = c.DespiteAlarm
-	return w.Deposit(ctx, chain.Deposit{To: to, Amount: c.Amount, Tag: c.use(w)}, providers)
+	move, err := c.withAmount(ctx, w, chain.Deposit{To: to, Tag: c.use(w)}, c.Amount)
+	if err != nil {
+		return err
+	}
+	return w.Deposit(ctx, move.(chain.Deposit), providers)
 }

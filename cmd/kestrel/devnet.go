@@ -31,6 +31,8 @@ type devnetCmd struct {
 	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, providers 400, the watcher 500, and witnesses 600."`
 	Validators int    `default:"1" help:"Honest validators."`
 	Providers  int    `default:"1" env:"-" help:"Providers, which buy withdrawals."`
+
+	Asset []newAsset `env:"-" placeholder:"SYMBOL:DECIMALS" help:"List another asset, such as EUR:2. The funded key holds some on the ledger and in Kestrel, and is its issuer."`
 	chainFlags
 	jsonFlag
 }
@@ -113,6 +115,12 @@ func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {
 			a.Ledger, a.Stake = a.Ledger+a.Stake, 0
 		}
 	}
+	if len(c.Asset) > 0 && !plan.Constants.Kernel() {
+		return nil, errors.New("--asset needs the kernel, so a continuous chain of the newest rules and no other guest")
+	}
+	for _, a := range c.Asset {
+		plan.Assets = append(plan.Assets, chain.Listing(a))
+	}
 	plan.Faucet, plan.Trial = playMoney, new(true)
 	if _, _, err := setup.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators, c.Providers)); err != nil {
 		return nil, err
@@ -149,6 +157,7 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 		"call-data":  c.CallData != nil && *c.CallData != (g.Constants.Rules > 0 && !g.NoData),
 		"kernel":     c.Kernel != nil && *c.Kernel != g.Constants.Kernel(),
 		"preset":     (c.Preset == chain.Continuous) != g.Constants.Continuous(),
+		"asset":      !slices.EqualFunc(c.Asset, g.Assets, func(a newAsset, l chain.Listing) bool { return a.Symbol == l.Symbol && a.Decimals == l.Decimals }),
 		"port":       !strings.HasSuffix(devnet.Replicas[0].API, fmt.Sprint(":", c.Port)),
 		"validators": c.Validators != len(devnet.Validators), "providers": c.Providers != len(devnet.Providers),
 	}
@@ -180,6 +189,10 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 			"providers": cluster.Addrs(devnet.Providers), "explorer": explorer, "key": key,
 		})
 	}
+	inAsset := ""
+	if len(g.Assets) > 0 {
+		inAsset = fmt.Sprintf("  kestrel withdraw 10 --asset %s --wait\n", g.Assets[0].Symbol)
+	}
 	fmt.Printf(`The devnet is up, with a block every %s and a window of %d. Its data and logs are in %s.
 
   explorer    %s
@@ -195,8 +208,8 @@ In another terminal, try:
   export KESTREL_REPLICAS=%[5]s KESTREL_WATCHERS=%[8]s KESTREL_PROVIDERS=%[9]s KESTREL_KEY=%[7]s KESTREL_CHAIN=%[10]s
   kestrel withdraw 25.00 --fast
   kestrel withdraw 10.00 --wait
-
+%[11]s
 Ctrl-C stops it. Run it again to go on from where it stopped.
-`, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, strings.Join(watchers, ","), providers, g.ID())
+`, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, strings.Join(watchers, ","), providers, g.ID(), inAsset)
 	return nil
 }

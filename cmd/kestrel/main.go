@@ -29,6 +29,7 @@ type commands struct {
 	Call     callCmd     `cmd:"" group:"users" help:"Call the chain's application, and show its result."`
 	Read     readCmd     `cmd:"" group:"users" help:"Show a part of the application's own state."`
 	App      appCmd      `cmd:"" group:"users" help:"Write, build and deploy an application."`
+	Asset    assetCmd    `cmd:"" group:"users" help:"Show the other assets than dollars, mint and burn one, or have the council list one."`
 	Status   statusCmd   `cmd:"" group:"users" help:"Show the chain, a move, or an account's withdrawals."`
 	Feed     feedCmd     `cmd:"" group:"users" help:"List all that has touched an account, oldest first."`
 	Receipt  receiptCmd  `cmd:"" group:"users" help:"Write a file in which the replicas sign that a move was saved, paid or expired, or a balance."`

@@ -10,7 +10,8 @@ import (
 
 type payCmd struct {
 	To     payee  `arg:"" help:"The recipient's address, or the word escrow for a top-up, which covers a shortfall and never comes back."`
-	Amount uint64 `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	Amount amount `arg:"" help:"Such as 25.00, in dollars or in --asset."`
+	assetFlag
 	recipientFlags
 	signFlags
 }
@@ -31,6 +32,12 @@ func (p *payee) UnmarshalText(text []byte) error {
 		"to move money into Kestrel, use kestrel deposit, and to top the escrow up for good, write the word escrow")
 }
 
+func (c *payCmd) Validate() error { return c.check(c.Amount) }
+
 func (c *payCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	return w.Send(ctx, chain.Pay{To: chain.Key(c.To), Amount: c.Amount, Tag: c.use(w)})
+	move, err := c.withAmount(ctx, w, chain.Pay{To: chain.Key(c.To), Tag: c.use(w)}, c.Amount)
+	if err != nil {
+		return err
+	}
+	return w.Send(ctx, move)
 }

@@ -8,13 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type payoutCmd struct {
-	File string `arg:"" type:"path" help:"A CSV file with the columns reference, to and amount, in dollars, and perhaps tag and currency."`
+	File string `arg:"" type:"path" help:"A CSV file with the columns reference, to and amount, in dollars or in --asset, and perhaps tag and currency."`
 	Out  string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"Where to write each row's result, or - for the standard output. By default, rows.results.csv for rows.csv."`
 
 	IgnoreColumn []string `env:"-" placeholder:"NAME" help:"A column that has no bearing on the payments, by its name, or its number if it has none."`
@@ -27,6 +27,7 @@ type payoutCmd struct {
 	MaxAccountFee uint64 `type:"dollars" placeholder:"DOLLARS" help:"Open an account for each recipient who has none, for at most this much."`
 	MaxTip        uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for each row's place in a crowded block."`
 	OrdersDir     string `type:"path" notempty:"" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
+	assetFlag
 	walletFlags
 }
 
@@ -35,13 +36,16 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rows, err := sheet.ReadPayouts(text, c.IgnoreColumn...)
-	if err != nil {
-		return fmt.Errorf("nothing was sent, since %s cannot be read:\n%w", c.File, err)
-	}
 	w, err := signFlags{walletFlags: c.walletFlags, MaxTip: c.MaxTip, OrdersDir: c.OrdersDir, Yes: c.Yes, Force: c.Force}.ProvideWallet()
 	if err != nil {
 		return err
+	}
+	if err := c.useAsset(ctx, w); err != nil {
+		return fmt.Errorf("this run sent nothing: %w", err)
+	}
+	rows, err := sheet.ReadPayouts(text, w.Asset, c.IgnoreColumn...)
+	if err != nil {
+		return fmt.Errorf("nothing was sent, since %s cannot be read:\n%w", c.File, err)
 	}
 	w.MaxAccountFee = &c.MaxAccountFee
 	if c.Out == "" {
@@ -58,7 +62,7 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 
 	for _, row := range rows {
 		if row.Unended {
-			fmt.Fprintln(w.Notes, describeUnended(row))
+			fmt.Fprintln(w.Notes, describeUnended(row, w.Asset))
 		}
 	}
 	results, failure := w.Payout(ctx, rows, out.earlier, c.Wait)
@@ -76,8 +80,8 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 }
 
 // describeUnended shows how a last row was read that may have been cut short.
-func describeUnended(row sheet.Row) string {
-	text := fmt.Sprintf("Row %d has no line ending. If the file is whole, it pays %s under the reference %q", row.Line, phrase.Dollars(row.Amount), row.Reference)
+func describeUnended(row sheet.Row, d chain.Denomination) string {
+	text := fmt.Sprintf("Row %d has no line ending. If the file is whole, it pays %s under the reference %q", row.Line, d.Format(row.Sum().Units), row.Reference)
 	if row.Tag != "" {
 		text += fmt.Sprintf(", with the tag %q", row.Tag)
 	}

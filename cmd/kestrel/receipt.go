@@ -22,13 +22,20 @@ type receiptCmd struct {
 	Of    string `arg:"" name:"id" help:"A move's id, or an address for its confirmed balance in Kestrel."`
 	Order string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"The move's order, or the request that --print wrote, to show that it has expired. By default, one beside the key."`
 	Out   string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"Where to write it. By default, ID.receipt.json."`
+	assetFlag
 	walletFlags
 }
 
 func (c *receiptCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	if err := c.useAsset(ctx, w); err != nil {
+		return err
+	}
 	signed, err := c.fetch(ctx, w)
 	if err != nil {
 		return err
+	}
+	if symbol := cmp.Or(signed.Statement["symbol"], chain.DollarSymbol); c.Asset != "" && symbol != w.Asset.Name() {
+		return fmt.Errorf("that move is in %s, and not in %s, so no receipt was written", symbol, w.Asset.Name())
 	}
 	text, err := protojson.Marshal(signed)
 	if err != nil {
@@ -38,7 +45,11 @@ func (c *receiptCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err := json.Indent(&file, append(text, '\n'), "", "  "); err != nil {
 		return err
 	}
-	path := cmp.Or(c.Out, trimmed(c.Of)+".receipt.json")
+	name := trimmed(c.Of)
+	if !w.Asset.IsDollars() && signed.Proof != nil { // It must not replace that of the balance in dollars.
+		name += "." + w.Asset.Symbol
+	}
+	path := cmp.Or(c.Out, name+".receipt.json")
 	if err := refuseOverwrite(path, c.Key, c.Order, c.CA); err != nil {
 		return fmt.Errorf("%w; name another file with --out", err)
 	}

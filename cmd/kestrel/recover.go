@@ -73,7 +73,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 
 // showPending names the amendment that the surviving blocks leave pending, since a lost one may have cancelled it.
 func (c *recoverCmd) showPending(ctx context.Context) error {
-	flags := amendFlags{Replicas: c.Replicas, Timeout: c.Timeout, caFlag: c.caFlag}
+	flags := councilFlags{Replicas: c.Replicas, Timeout: c.Timeout, caFlag: c.caFlag}
 	return flags.withLedger(ctx, func(ctx context.Context, ledger *client.Client) error {
 		p, err := council.Begin(ctx, ledger)
 		if err == nil && p.Replaces != nil {

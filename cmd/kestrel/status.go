@@ -27,6 +27,7 @@ type statusCmd struct {
 	// Reference is empty by default because most moves are looked up by their id. See journal/payment-names.md.
 	Reference reference `env:"-" xor:"list" placeholder:"TEXT" help:"Show your own payment that has this reference."`
 
+	assetFlag
 	alarmFlags
 	walletFlags
 }
@@ -54,6 +55,11 @@ func (c *statusCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wall
 			return errors.New("--wait follows one move; give its id, or --reference")
 		}
 		c.Wait = false // KESTREL_WAIT is meant for other commands.
+	}
+	if c.Asset != "" && c.Account == nil && !c.Mine && !c.Subject.isAddress() {
+		return errors.New("--asset chooses which withdrawals of an account are listed; a move shows its own, and kestrel asset show has the rest")
+	} else if err := c.useAsset(ctx, w); err != nil {
+		return err
 	}
 	if c.Seats && c.Subject != "" {
 		return errors.New("--seats takes no id or address beside it")

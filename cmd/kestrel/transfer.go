@@ -9,13 +9,20 @@ import (
 
 type transferCmd struct {
 	To     chain.Key `arg:"" help:"The recipient's address."`
-	Amount uint64    `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	Amount amount    `arg:"" help:"Such as 25.00, in dollars or in --asset."`
+	assetFlag
 	recipientFlags
 	feeFlag
 	signFlags
 }
 
+func (c *transferCmd) Validate() error { return c.check(c.Amount) }
+
 func (c *transferCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	w.FeeFromKestrel = c.FeeFromKestrel
-	return w.Send(ctx, chain.Transfer{To: c.To, Amount: c.Amount, Tag: c.use(w)})
+	move, err := c.withAmount(ctx, w, chain.Transfer{To: c.To, Tag: c.use(w)}, c.Amount)
+	if err != nil {
+		return err
+	}
+	return w.Send(ctx, move)
 }

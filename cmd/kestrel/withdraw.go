@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -9,7 +11,7 @@ import (
 )
 
 type withdrawCmd struct {
-	Amount uint64     `arg:"" type:"amount_or_all" help:"In dollars, such as 25.00, or all."`
+	Amount amount     `arg:"" help:"Such as 25.00, in dollars or in --asset, or the word all."`
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to pay on the ledger, if not yourself."`
 
 	// Wait follows the withdrawal to its end, and makes it no quicker. It is off by default because a payout comes at least 302 blocks
@@ -24,9 +26,33 @@ type withdrawCmd struct {
 
 	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for quotes. By default, ${default}."`
 	MaxCost   uint64   `type:"amount" placeholder:"DOLLARS" help:"The most that --fast gives up, fee and tip included, besides the price of a new account. By default 0.25 and 1% of the amount."`
+	assetFlag
 	recipientFlags
 	feeFlag
 	signFlags
+}
+
+func (c *withdrawCmd) all() bool { return trimmed(string(c.Amount)) == "all" }
+
+func (c *withdrawCmd) Validate() error {
+	if c.all() {
+		return nil
+	}
+	return c.check(c.Amount)
+}
+
+// sum is 0 only if the account has nothing to withdraw.
+func (c *withdrawCmd) sum(ctx context.Context, w *wallet.Wallet) (chain.Sum, error) {
+	switch err := c.useAsset(ctx, w); {
+	case err != nil:
+		return chain.Sum{}, fmt.Errorf("this run sent nothing: %w", err)
+	case c.Fast && !w.Asset.IsDollars():
+		return chain.Sum{}, errors.New("only dollars have fast exits; leave out --fast, and KESTREL_FAST")
+	case !c.all():
+		return c.Amount.positive(w.Asset)
+	}
+	units, err := w.WholeBalance(ctx)
+	return w.Asset.Of(units).Sum(), err
 }
 
 func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
@@ -35,13 +61,13 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
-	move := chain.Withdraw{To: to, Amount: c.Amount, Tag: c.use(w)}
-	if move.Amount == 0 {
-		if move.Amount, err = w.WholeBalance(ctx); err != nil {
-			return err
-		} else if move.Amount == 0 {
-			return w.NothingToWithdraw(ctx, move, c.Wait)
-		}
+	sum, err := c.sum(ctx, w)
+	if err != nil {
+		return err
+	}
+	move := chain.WithSum(chain.Withdraw{To: to, Tag: c.use(w)}, sum).(chain.Withdraw)
+	if sum.Units == 0 {
+		return w.NothingToWithdraw(ctx, move, c.Wait)
 	}
 	if !c.Fast {
 		return w.Withdraw(ctx, move, c.Wait)

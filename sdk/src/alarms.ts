@@ -37,11 +37,12 @@ export interface AlarmSources {
 /**
  * Takes the ledger's alarm from its status, if there is one, and asks all the watchers and providers for theirs at once.
  * The ledger cannot tell that a lie has won, or that a guest has lost money; only they can.
+ * Before a deposit of another asset, pass what `client.asset` has just given, to add the alarms that concern only that.
  */
 export async function gatherAlarms(
   status: { alarm: string; trustedGuest?: boolean } | undefined,
   { watchers = [], providers = [], chain, fetch }: AlarmSources,
-  { signal }: CallOptions = {},
+  { signal, asset }: CallOptions & { asset?: { number: number; alarm: string } } = {},
 ): Promise<Alarms> {
   const sources = [...new Set([...watchers, ...providers])];
   const send = naming(() => chain, fetch);
@@ -49,8 +50,9 @@ export async function gatherAlarms(
     sources.map(async (source) => dial(Watcher, source, send, MAX_ANSWER_BYTES).status({}, { signal, timeoutMs: PATIENCE_MS })),
   );
   signal?.throwIfAborted();
+  const fromLedger = status?.alarm || asset?.alarm;
   const all: Alarms = {
-    raised: status?.alarm ? [{ source: 'the ledger', text: status.alarm }] : [],
+    raised: fromLedger ? [{ source: 'the ledger', text: fromLedger }] : [],
     threats: [],
     unheard: [],
     unknown: false,
@@ -58,7 +60,8 @@ export async function gatherAlarms(
   answers.forEach((answer, i) => {
     const add = (list: Alarm[], text: string) => list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
     if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
-    const { alarm, vouches, vouchesForKept, doubt, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
+    const alarm = answer.value.alarm || (asset && answer.value.assetAlarms[asset.number]);
+    const { vouches, vouchesForKept, doubt, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
     if (alarm) return add(all.raised, alarm);
     if (!vouches && !(vouchesForKept && status?.trustedGuest))
       add(all.unheard, doubt || why || 'it gives no reason, so it may need an upgrade');

@@ -5,6 +5,7 @@ import { Code, ConnectError, type Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 
 import { checkKeys, checkRequest } from './arguments.js';
+import { plainKind } from './asset.js';
 import type { Client, Saved, SendOptions } from './client.js';
 import { pause, type CallOptions } from './failover.js';
 import { agreedVerdict, DISAGREE, NoVerdict } from './feed.js';
@@ -14,7 +15,7 @@ import { CallReportSchema, Watcher, type CallReport, type ReadResponse, type Try
 import { explainUndone } from './history.js';
 import { roomPrice } from './kernel.js';
 import type { Signer } from './key.js';
-import type { Move } from './move.js';
+import { APP_CALL_FIELDS, type Move } from './move.js';
 
 export type AppCall = Extract<Move, { kind: 'call'; app: string }>;
 
@@ -100,7 +101,7 @@ export class Applications {
   /** Waits until every watcher has executed a saved call. It throws unless they all tell the same. */
   async outcome(id: string, { signal }: CallOptions = {}): Promise<Outcome> {
     const { move } = await this.client.ledger.move({ id }, { signal });
-    if (move?.kind !== 'call' || !move.app) throw new Error(`no block holds a call to an application with the id ${id}`);
+    if (plainKind(move?.kind) !== 'call' || !move?.app) throw new Error(`no block holds a call to an application with the id ${id}`);
     const ask = async (watcher: Rpc<typeof Watcher>) => {
       for (; ; await pause(ASK_AGAIN_MS, signal)) {
         const answer = await watcher.result(move.message!, { signal, timeoutMs: PATIENCE_MS }).catch((error) => {
@@ -127,12 +128,12 @@ export class Applications {
    * watcher's word, and the application may act otherwise later, so only the limit protects a caller.
    */
   async dryRun(caller: string, call: PlannedCall, options: CallOptions = {}): Promise<TryResponse> {
-    checkKeys('the call', call, ['kind', 'app', 'allowance', 'argument', 'limit', 'data', 'cells', 'maxRoomFee']);
+    checkKeys('the call', call, ['kind', ...APP_CALL_FIELDS]);
     const { ledger } = this.client;
     const { account } = await ledger.account({ by: { case: 'key', value: caller } }, options);
     // A key that has no account asks as the next to be opened, which has nothing.
     const from = account?.index ?? Number((await ledger.status({}, options)).accounts);
-    const { app, limit = 0n, argument = 0n, data = '', allowance = 0n } = call;
+    const { app, limit = 0n, argument = 0n, data = '', allowance = 0n, asset, limitUnits, payee, payeeAsset } = call;
     const request = {
       chain: await this.chainId(options),
       app,
@@ -141,6 +142,10 @@ export class Applications {
       argument,
       data: hexToBytes(data),
       allowance: Number(allowance),
+      asset,
+      limitUnits,
+      payee,
+      payeeAsset,
     };
     checkRequest(Watcher.method.try, request);
     return this.#first((watcher, how) => watcher.try(request, how), options);

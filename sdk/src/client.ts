@@ -4,14 +4,18 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 
 import { Applications } from './applications.js';
 import { checkBigints, checkOptions, checkRequest } from './arguments.js';
+import { checkAsset, isNamed as isAssetNamed, plainKind } from './asset.js';
 import { submitInParts } from './batch.js';
-import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, rebidMs, type Market } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, payerOf, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, withoutPassword, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf, shareFloor } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './schema.js';
 import type {
+  Account,
+  Asset,
+  Denomination,
   FeedResponse,
   MessageID,
   Move as SavedMove,
@@ -25,7 +29,7 @@ import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_pb.js';
 import { explainUndone, isRestoredBelow, UndoneError, undoneTo } from './history.js';
 import type { Signer } from './key.js';
-import { Order, type Move, type Signed } from './move.js';
+import { Order, recipientOf, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf, triesOf } from './names.js';
 import { decide } from './once.js';
 import { gatherFrom, Unproven } from './receipt.js';
@@ -132,7 +136,7 @@ const MAX_FEED_ANSWER = 1 << 20;
 const KEPT_VERDICTS = 1000;
 
 const NO_WATCHER = "no watcher's address was given";
-type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'submitBatch' | 'follow' | 'replica'>;
+type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'submitBatch' | 'submitEach' | 'follow' | 'replica'>;
 type FeedQuery = Parameters<Queries['feed']>[0];
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
 
@@ -169,7 +173,7 @@ export class Client {
     this.#chain = chain === undefined ? undefined : hashText(chain);
     const queries = Ledger.methods
       .map((method) => method.localName)
-      .filter((name) => !['submit', 'submitBatch', 'follow', 'replica'].includes(name));
+      .filter((name) => !['submit', 'submitBatch', 'submitEach', 'follow', 'replica'].includes(name));
     this.ledger = Object.fromEntries(
       queries.map((name) => [name, (request: object, options?: CallOptions) => this.#query(name as keyof Queries, request, options)]),
     ) as Client['ledger'];
@@ -181,6 +185,8 @@ export class Client {
     const call = async (replica: Rpc<typeof Ledger>, options: CallOptions) => {
       const answer = await replica[name](request, options);
       if (answer.$typeName === 'kestrel.v1.StatusResponse') this.#learn(answer);
+      if (name !== 'assets' && name !== 'attest' && (request as { asset?: string }).asset)
+        checkAsset(request, answer as { asset?: Denomination });
       if (answer.$typeName === 'kestrel.v1.FeedResponse') answer.cursor = answer.resume || answer.cursor; // It then names its history.
       if (answer.$typeName === 'kestrel.v1.HistoryResponse') {
         if (answer.undone) this.#height = 0n;
@@ -225,6 +231,26 @@ export class Client {
 
   async #chainId(options?: CallOptions): Promise<string> {
     return this.#chain ?? (await this.ledger.status({}, options)).chain;
+  }
+
+  /** Finds a listed asset, or dollars, by its symbol or its id. Its `denomination` serves `parseAmount`, `formatAmount` and `sumOf`. */
+  async asset(name: string, options?: CallOptions): Promise<Asset & { denomination: Denomination }> {
+    if (typeof name !== 'string' || name === '') throw new TypeError("an asset's name is its symbol or its id");
+    const { assets } = await this.ledger.assets({ asset: name }, options);
+    const found = assets.find(({ denomination }) => denomination && isAssetNamed(denomination, name));
+    if (!found) throw new RangeError(`no asset ${JSON.stringify(name)} is listed on this chain`);
+    return { ...found, denomination: found.denomination! };
+  }
+
+  /** Reads an address's account on the ledger, for dollars or for an asset with a symbol or an id. It is undefined if there is none. */
+  async account(key: string, asset?: string, options?: CallOptions): Promise<Account | undefined> {
+    return (await this.ledger.account({ by: { case: 'key', value: key }, asset }, options)).account;
+  }
+
+  /** Says how many accounts a move must open to pay an address. That is 2n in another asset, if the address has none at all. */
+  async accountsToOpen(key: string, asset?: string, options?: CallOptions): Promise<bigint> {
+    if (await this.account(key, asset, options)) return 0n;
+    return asset ? 1n + (await this.accountsToOpen(key, undefined, options)) : 1n;
   }
 
   /** Makes a new order from an address, which lasts half a move's lifetime. It sends nothing. */
@@ -353,10 +379,7 @@ export class Client {
   }
 
   async #tip(status: StatusResponse, order: Order, outbid: number, options: SendOptions) {
-    const [{ account: sender }, rates] = await Promise.all([
-      this.ledger.account({ by: { case: 'key', value: order.sender } }, options),
-      this.ledger.rates({}, options),
-    ]);
+    const [sender, rates] = await Promise.all([payerOf(this, order.sender, order.move, options), this.ledger.rates({}, options)]);
     if (sender && order.conditions?.leavesFee) sender.balance -= status.constants!.moveFee;
     const market: Market = { constants: status.constants!, rates, sender };
     if (goingRate(rates, order.move.kind) > 0n) market.accountFee = await this.#accountFee(status, order.move, options);
@@ -365,12 +388,13 @@ export class Client {
   }
 
   async #accountFee(status: StatusResponse, move: Move, options: CallOptions): Promise<bigint> {
-    if (!('to' in move && move.maxAccountFee)) return 0n;
-    return (await this.ledger.account({ by: { case: 'key', value: move.to } }, options)).account ? 0n : status.accountPrice;
+    const to = recipientOf(move);
+    if (!(to && 'maxAccountFee' in move && move.maxAccountFee)) return 0n;
+    return (await this.accountsToOpen(to.key, to.asset, options)) * status.accountPrice;
   }
 
   /**
-   * Lets money in Kestrel pay for a move. Unless the ledger balance covers that and one more fee, it withdraws enough for it and ten fees
+   * Lets dollars in Kestrel pay for a move. Unless the ledger balance covers that and one more fee, it withdraws enough for it and ten fees
    * to the signer's own account, and waits until that is paid. With nothing on the ledger, that takes the free withdrawal, and is
    * `no_funds` while that is spent. It is safe to call again, since it first waits for such a withdrawal that is under way.
    */
@@ -380,7 +404,7 @@ export class Client {
     for (let refused = false; ;) {
       const [last] = (await this.ledger.withdrawals({ key: me, limit: 1 }, options)).withdrawals;
       const status = await this.ledger.status({}, options);
-      const balance = (await this.ledger.account({ by: { case: 'key', value: me } }, options)).account?.balance ?? 0n;
+      const balance = (await this.account(me, undefined, options))?.balance ?? 0n;
       const limited = limitFees(move, status);
       const [cost, fee] = [
         mostCost(status.constants!, limited, await this.#accountFee(status, limited, options)),
@@ -424,7 +448,8 @@ export class Client {
   async confirmExpired(order: Order, options: CallOptions = {}): Promise<void> {
     this.#keepTo(order);
     const { statement } = await gatherFrom(this.#replicas, this.#addresses, order.chain, { order }, options);
-    if (statement.fact !== 'expired') throw new Unproven(`a replica says that move ${order.id} can no longer be made, but it is saved`);
+    if (plainKind(statement.fact) !== 'expired')
+      throw new Unproven(`a replica says that move ${order.id} can no longer be made, but it is saved`);
   }
 
   async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
@@ -500,6 +525,7 @@ export class Client {
     checkOptions(options, isNamed(order));
     const { id, sender, move } = order;
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
+    if (move.asset !== undefined) throw new RangeError('only dollars have fast exits; send it with sendOrder');
     this.#keepTo(order);
     const selling = await this.#startSelling(sender, move.amount, options, false, move.maxAccountFee);
     order = await this.#asOf(await this.ledger.status({}, options), order, options);
@@ -552,7 +578,7 @@ export class Client {
 
   /**
    * Asks for an account's balance in Kestrel: confirmed and, if a watcher has executed that far, as of the newest block. That is
-   * one watcher's word. It tries each once, until an answer is whole, and asks that watcher first from then on.
+   * one watcher's word. For the index of a purse, read each with `heldOf`. It tries each once, until an answer is whole, and asks that watcher first from then on.
    */
   async balance(account: number, options: CallOptions = {}): Promise<BalanceResponse> {
     const request = { chain: await this.#chainId(options), account, unconfirmed: true };
@@ -586,6 +612,7 @@ export class Client {
       const asked = this.#feeds.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
       try {
         const pages = await Promise.all(asked);
+        for (const page of pages) checkAsset(query, page);
         if (!same.cursor) await shareFloor(feed, pages, () => this.ledger.status({}, options));
         const page = addChanges(feed, same, pages);
         if (query.newestFirst || page.cursor === feed.cursor) return page;

@@ -3,7 +3,7 @@
 import { ConnectError, type Client as Rpc } from '@connectrpc/connect';
 
 import { goingRate } from './bid.js';
-import { formatDollars as dollars } from './dollars.js';
+import { formatDollars as dollars } from './amount.js';
 import type { Constants, RatesResponse } from './schema.js';
 import type { Provider, Quote, QuoteResponse } from './gen/provider_pb.js';
 import { MAX_QUOTES, verifyQuote } from './quote.js';

@@ -3,6 +3,7 @@
 import { create, toJsonString } from '@bufbuild/protobuf';
 
 import { formatAddress, parseAddress } from './address.js';
+import { flowOf, receivedOf, sentOf, unitsOf } from './asset.js';
 import {
   AppCallSchema,
   EventKind,
@@ -120,7 +121,7 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
   if (more && query.cursor && order(end, query) <= 0) throw new Error("a watcher's feed does not go on");
   const within = (e: Event) => order(e, end) <= 0 && (!query.cursor || order(e, query) > 0);
   const told = pages.map((page) => page.events.filter((e) => within(e) && (isMessage(e) || e.kind === EventKind.ADJUSTMENT)));
-  const sums = told.map((events) => events.map((e) => [position(e.cursor), e.kind, e.received, e.sent, textOf(e.appCall)]).join(' '));
+  const sums = told.map((events) => events.map((e) => [position(e.cursor), e.kind, receivedOf(e), sentOf(e), textOf(e.appCall)]).join(' '));
   if (new Set(sums).size > 1) throw new NoVerdict(DISAGREE);
   const events = feed.events.filter(within).map((e) => {
     if (!isMessage(e)) return e;
@@ -131,14 +132,15 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
     return {
       ...e,
       verdict: e.verdict ?? agreedVerdict(e.move!.message!, verdicts),
-      received: theirs[0]!.received,
-      sent: theirs[0]!.sent,
+      ...flowOf(feed.asset, receivedOf(theirs[0]!), sentOf(theirs[0]!)),
       appCall: theirs[0]!.appCall,
     };
   });
-  for (const [i, { kind, at, received, sent, appCall }] of told[0]!.entries()) {
+  for (const [i, first] of told[0]!.entries()) {
+    const [{ kind, at, appCall }, { asset }] = [first, feed];
     if (kind !== EventKind.ADJUSTMENT) continue;
-    events.push(create(EventSchema, { kind, ...agreedCursors(told.map((list) => list[i]!)), at, received, sent, appCall }));
+    const flow = flowOf(asset, receivedOf(first), sentOf(first));
+    events.push(create(EventSchema, { kind, ...agreedCursors(told.map((list) => list[i]!)), at, asset, ...flow, appCall }));
   }
   return { ...feed, events: events.sort(order), cursor: end.cursor, more };
 }
@@ -166,9 +168,15 @@ export async function judge(
  * Says what an event of an address's feed has brought it from someone else, which is what to credit a customer.
  * That leaves out the address's own money as it comes back, and a provider's repayment, which carries the seller's tag.
  * Name your other deposit addresses as `own`, so that what you sweep from them is not credited again.
+ * It is in cents, and so is 0n for an event of another asset.
  */
-export function creditOf({ kind, move, received }: Event, address: string, own: string[] = []): bigint {
-  const me = formatAddress(parseAddress(address));
+export function creditOf(event: Event, address: string, own: string[] = []): bigint {
+  return event.asset ? 0n : creditUnitsOf(event, address, own);
+}
+
+/** Is `creditOf` for the feed of any asset, in the units of that. */
+export function creditUnitsOf(event: Event, address: string, own: string[] = []): bigint {
+  const [{ kind, move }, received, me] = [event, receivedOf(event), formatAddress(parseAddress(address))];
   if (kind === EventKind.ADJUSTMENT) return received;
   if (move?.to !== me || [me, ...own].some((mine) => mine.toLowerCase() === move.sender)) return 0n;
   return kind === EventKind.PAYOUT && move.withdrawal?.sale ? 0n : received;
@@ -178,7 +186,8 @@ export function creditOf({ kind, move, received }: Event, address: string, own: 
 function count(e: Event, account: string, verdict: VerdictResponse) {
   e.verdict = verdict;
   if (!verdict.accepted) return;
-  const { sender, to, amount } = e.move!;
-  if (to === account && (e.kind === EventKind.TRANSFER || e.kind === EventKind.DEPOSIT)) e.received = amount;
-  if (sender === account && (e.kind === EventKind.TRANSFER || e.kind === EventKind.WITHDRAWAL)) e.sent = amount;
+  const [{ sender, to }, units] = [e.move!, unitsOf(e.move!)];
+  const receives = to === account && (e.kind === EventKind.TRANSFER || e.kind === EventKind.DEPOSIT);
+  const sends = sender === account && (e.kind === EventKind.TRANSFER || e.kind === EventKind.WITHDRAWAL);
+  Object.assign(e, flowOf(e.asset, receives ? units : receivedOf(e), sends ? units : sentOf(e)));
 }

@@ -37,16 +37,21 @@ function endsFeed(error: unknown): boolean {
 /**
  * Yields the pages of `client.feed` after a cursor, and then each new one. Store a page's `cursor` together with what its events
  * have done. A page may have no events. It throws only if the signal ends it, or if asking again would meet the same error.
+ * Each `asset` has a feed of its own, so keep a cursor for each.
  */
 export async function* followFeed(
   client: Pick<Client, 'feed'>,
-  query: { key: string; cursor?: string },
+  query: { key: string; asset?: string; cursor?: string },
   options: FollowOptions = {},
 ): AsyncGenerator<FeedResponse, never> {
-  checkKeys('the query', query, ['key', 'cursor']);
-  const { key, cursor = '' } = query;
+  checkKeys('the query', query, ['key', 'asset', 'cursor']);
+  const { key, asset, cursor = '' } = query;
   if (typeof key !== 'string' || typeof cursor !== 'string') throw new TypeError('the key and the cursor must be strings');
-  return yield* followPages((cursor, signal) => client.feed({ key, cursor }, { signal }), cursor, options);
+  return yield* followPages(
+    (cursor, signal) => client.feed({ key, ...(asset !== undefined && { asset }), cursor }, { signal }),
+    cursor,
+    options,
+  );
 }
 
 /** Is `followFeed` for any source of pages. */

@@ -2,7 +2,9 @@
 
 export { ESCROW, formatAddress, parseAddress } from './address.js';
 export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
+export { formatAmount, formatDollars, parseAmount, parseDollars, plainAmount, type Denominated } from './amount.js';
 export { allowanceAfter, dataOf, wordsOf, type Applications, type Outcome, type PlannedCall } from './applications.js';
+export { heldOf, plainKind, receivedOf, sentOf, sumOf, unitsOf, type Sum } from './asset.js';
 export { MAX_BATCH } from './batch.js';
 export { accountFeeLimit, chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';
 export {
@@ -15,10 +17,9 @@ export {
   type SendOptions,
   type Sold,
 } from './client.js';
-export { formatDollars, parseDollars } from './dollars.js';
 export { GatewayError, OtherChain, Pruned, Restored, Undecided, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
-export { creditOf, NoVerdict } from './feed.js';
+export { creditOf, creditUnitsOf, NoVerdict } from './feed.js';
 export { followFeed, type FollowOptions } from './follow.js';
 export { UndoneError, UnplacedError } from './history.js';
 export { roomPrice } from './kernel.js';

@@ -28,7 +28,10 @@ const codeSize = (file: Uint8Array) => 8 * new DataView(file.buffer, file.byteOf
 
 /** How many of a block's places a move takes. */
 export function slotsOf(move: Move): bigint {
-  if (move.kind === 'call') return 1n + pieces((move.data?.length ?? 0) / 2) + ('cells' in move && move.cells ? 1n : 0n);
+  if (move.kind === 'call') {
+    const others = ['cells' in move && move.cells, 'payee' in move && move.payee].filter(Boolean);
+    return 1n + pieces((move.data?.length ?? 0) / 2) + BigInt(others.length);
+  }
   if (move.kind !== 'deploy') return 1n;
   const file = parseImage(move.image);
   return 1n + pieces(codeSize(file)) + pieces(file.length - 8 - codeSize(file));

@@ -1,29 +1,31 @@
 // Paying many named withdrawals, each once. client/payout.go is the original.
 
 import { checkBigints, checkKeys, checkOptions } from './arguments.js';
+import { unitsOf, type Sum } from './asset.js';
 import { MAX_BATCH } from './batch.js';
-import { chooseTip, DEFAULT_MAX_TIP, goingRate, rebidMs } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, payerOf, rebidMs } from './bid.js';
 import type { Client } from './client.js';
 import { pause, Undecided, type CallOptions } from './failover.js';
 import type { Move as SavedMove, Receipt, StatusResponse } from './schema.js';
 import { undoneTo } from './history.js';
 import type { Signer } from './key.js';
-import { Order, parseTag, type Signed } from './move.js';
+import { Order, parseTag, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf } from './names.js';
 import { decide } from './once.js';
 
 const MOST_BATCHES = 32;
 const LOOKUPS_AT_ONCE = 4;
 
-/** A withdrawal that has a name, as for `sendOnce`. */
-export interface PayoutRow {
+/** A withdrawal that has a name, as for `sendOnce`. All the rows of one call must be of the same asset. */
+export type PayoutRow = Sum & NamedRow;
+
+interface NamedRow {
   reference: string;
   /** The height at which the row was first tried, if that is known. It is `forgotten` if the ledger's memory is shorter. */
   since?: bigint;
   /** The status's cursor at that height, which tells whether a restore has undone it. */
   cursor?: string;
   to: string;
-  amount: bigint;
   tag?: string;
   /** The most to pay for opening the recipient's account. Without it, the recipient must have one. */
   maxAccountFee?: bigint;
@@ -52,16 +54,18 @@ function draft(chain: string, sender: string, rows: PayoutRow[]): { order: Order
   const seen = new Set<string>();
   return rows.map((row, i) => {
     try {
-      const { reference, kind = 'withdraw', to, amount, tag, maxAccountFee, since } = row as PayoutRow & { kind?: string };
-      checkKeys('a row', row, ['reference', 'kind', 'to', 'amount', 'tag', 'maxAccountFee', 'since', 'cursor']);
+      const { reference, kind = 'withdraw', to, amount, asset, units, tag, maxAccountFee, since } = row as PayoutRow & { kind?: string };
+      checkKeys('a row', row, ['reference', 'kind', 'to', 'amount', 'asset', 'units', 'tag', 'maxAccountFee', 'since', 'cursor']);
       if (kind !== 'withdraw') throw new Error('a payout makes only withdrawals');
       if (tag) parseTag(tag, sender);
       checkBigints({ since });
-      if (typeof amount !== 'bigint' || amount <= 0n) throw new Error('the amount must be a bigint of cents, above zero');
+      if (asset !== rows[0]!.asset) throw new Error('it is of another asset than the first row; pay each asset in a call of its own');
+      if (typeof unitsOf(row) !== 'bigint' || unitsOf(row) <= 0n)
+        throw new Error(asset ? 'the units must be a bigint, above zero' : 'the amount must be a bigint of cents, above zero');
       const references = referencesOf(sender, reference);
       if (seen.has(references[0]!)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
       seen.add(references[0]!);
-      const move = { kind, to, amount, tag, maxAccountFee } as const;
+      const move = { kind, to, amount, asset, units, tag, maxAccountFee } as Move;
       return { order: new Order({ chain, sender, expiry: 0n, salt: 0n, move }), references };
     } catch (cause) {
       throw new TypeError(`rows[${i}]: ${(cause as Error).message}`, { cause });
@@ -107,8 +111,9 @@ async function lookUp(
   };
   await inBatches([...rows.keys()], MAX_BATCH, LOOKUPS_AT_ONCE, options, async (places, signal) => {
     const { sender } = drafts[0]!.order;
-    const { unknownKeys } = await ledger.lookup({ sender, keys: places.map((i) => rows[i]!.to.toLowerCase()) }, { signal });
-    for (const key of unknownKeys) found.unopened.add(key);
+    const keys = places.map((i) => rows[i]!.to.toLowerCase());
+    const { unknownKeys, keysWithoutPurse = [] } = await ledger.lookup({ sender, keys, asset: rows[0]!.asset }, { signal });
+    for (const key of [...unknownKeys, ...keysWithoutPurse]) found.unopened.add(key);
     const moves = await findPayments(
       ledger,
       sender,
@@ -162,10 +167,7 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   async function currentTip(signal?: AbortSignal): Promise<bigint> {
     if (performance.now() - movedAt <= patience) return tip;
     movedAt = performance.now();
-    const [{ account: sender }, rates] = await Promise.all([
-      client.ledger.account({ by: { case: 'key', value: signer.address } }, { signal }),
-      client.ledger.rates({}, { signal }),
-    ]);
+    const [sender, rates] = await Promise.all([payerOf(client, signer.address, move, { signal }), client.ledger.rates({}, { signal })]);
     const next = chooseTip({ constants, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP);
     // It matches the best bid that waits, which is a cent below the rate. That bid may be its own, or another machine's for the same rows.
     const matched = next > 1n && next === goingRate(rates, 'withdraw') ? next - 1n : next;

@@ -5,6 +5,8 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 
 import { parseAddress } from './address.js';
+import { plainAmount } from './amount.js';
+import { plainKind } from './asset.js';
 import { hash, hashText, uint } from './bytes.js';
 import { Failover, naming, type CallOptions } from './failover.js';
 import { SignedReceiptSchema } from './schema.js';
@@ -84,8 +86,13 @@ function provesBalance({ statement, proof }: SignedReceipt): boolean {
     (node, sibling, height) => sha256((at >> height) & 1 ? concatBytes(hash(sibling), node) : concatBytes(node, hash(sibling))),
     chunk,
   );
-  const cents = new DataView(chunk.buffer, chunk.byteOffset).getBigUint64(address % 32, true);
-  return bytesToHex(root) === statement.state && `${cents / 100n}.${String(cents % 100n).padStart(2, '0')}` === statement.dollars;
+  const units = new DataView(chunk.buffer, chunk.byteOffset).getBigUint64(address % 32, true);
+  if (bytesToHex(root) !== statement.state) return false;
+  if (statement.fact === plainKind(statement.fact)) return plainAmount(units) === statement.dollars;
+  return (
+    plainAmount(units, { id: hashText(statement.asset!), symbol: statement.symbol!, decimals: Number(statement.decimals) }) ===
+    statement.amount
+  );
 }
 
 /**
@@ -105,7 +112,7 @@ export function verifyReceipt(receipt: SignedReceipt, chain: string, newer: Cert
     .flatMap((name) => [utf8ToBytes(name), utf8ToBytes(statement[name]!)]);
   const message = concatBytes(utf8ToBytes('kestrel receipt\0'), ...texts.flatMap((text) => [uint(4, BigInt(text.length)), text]));
   if (!signatures.every((s) => holds(() => verify(s.signature, message, s.signer!.key)))) throw new BadReceipt('signature');
-  if ((statement.fact === 'balance' || proof) && !holds(() => provesBalance(receipt))) throw new BadReceipt('proof');
+  if ((plainKind(statement.fact) === 'balance' || proof) && !holds(() => provesBalance(receipt))) throw new BadReceipt('proof');
 
   const counted = signatures.map((s) => s.signer!).filter((signer) => !certificates.some((c) => replaces(c, signer)));
   if (new Set(counted.map(keyOf)).size > Math.max(0, ...certificates.map((c) => c.replicas)) / 2) return statement;
@@ -134,14 +141,18 @@ export interface ReceiptSources {
   fetch?: typeof globalThis.fetch;
 }
 
-/** Only an order can show that a move has expired. An account's receipt proves its confirmed balance in Kestrel. */
-export type ReceiptSubject = { id: string } | { order: Order } | { account: string };
+/** Only an order can show that a move has expired. An account's receipt proves its confirmed balance in Kestrel, in dollars or in the `asset` with an id. */
+export type ReceiptSubject = { id: string } | { order: Order } | { account: string; asset?: string };
 
-function question(subject: ReceiptSubject): [MessageInitShape<typeof AttestRequestSchema>, name: string, want: string] {
-  if ('order' in subject) return [{ about: { case: 'envelope', value: subject.order.unsigned() } }, 'id', subject.order.id];
-  if ('id' in subject) return [{ about: { case: 'id', value: hashText(subject.id) } }, 'id', hashText(subject.id)];
+function question(subject: ReceiptSubject): [MessageInitShape<typeof AttestRequestSchema>, want: Record<string, string | undefined>] {
+  if ('order' in subject) return [{ about: { case: 'envelope', value: subject.order.unsigned() } }, { id: subject.order.id }];
+  if ('id' in subject) return [{ about: { case: 'id', value: hashText(subject.id) } }, { id: hashText(subject.id) }];
   parseAddress(subject.account);
-  return [{ about: { case: 'account', value: subject.account } }, 'account', subject.account.toLowerCase()];
+  const asset = subject.asset === undefined ? undefined : hashText(subject.asset);
+  return [
+    { about: { case: 'account', value: subject.account }, asset },
+    { account: subject.account.toLowerCase(), asset },
+  ];
 }
 
 /** A replica's answer came with no receipt that holds. It may be forged, so send the same order again, and make no other. */
@@ -158,12 +169,13 @@ export async function gatherReceipt(sources: ReceiptSources, subject: ReceiptSub
 
 /** Gives up after so many receipts that are false. */
 export async function gatherFrom(replicas: Failover, tries: number, chain: string, subject: ReceiptSubject, options: CallOptions) {
-  const [request, name, want] = question(subject);
+  const [request, want] = question(subject);
+  const isWanted = (statement: Record<string, string>) => Object.entries(want).every(([name, value]) => statement[name] === value);
   const result = await replicas.retry(async (replica, options) => {
     const { era } = await replica.status({}, options);
-    const { receipt, height } = await replica.attest({ about: request.about, majority: true }, options);
+    const { receipt, height } = await replica.attest({ about: request.about, asset: request.asset, majority: true }, options);
     if (!receipt) return new Unproven(`the replicas have nothing to sign as of block ${height}`);
-    if (holds(() => verifyReceipt(receipt, chain)[name] === want && eraOf(receipt) >= era)) return receipt;
+    if (holds(() => isWanted(verifyReceipt(receipt, chain)) && eraOf(receipt) >= era)) return receipt;
     const failure = new Unproven('no majority of the replicas has signed for that');
     if (--tries > 0) throw failure;
     return failure;

@@ -1,40 +1,18 @@
 // This test runs the package against the processes of a real devnet with the kernel, which it builds and starts. It needs Go and Linux.
 
 import assert from 'node:assert/strict';
-import { execFile, spawn } from 'node:child_process';
-import { once } from 'node:events';
-import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
-import { tmpdir } from 'node:os';
-import { join } from 'node:path';
-import { createInterface } from 'node:readline';
+import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { promisify } from 'node:util';
 
 import { Client, dataOf, Key, wordsOf } from '@kestrel-bridge/client';
 
+import { startDevnet } from './start.js';
+
 const root = new URL('..', import.meta.url);
 
-async function startDevnet(t) {
-  const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
-  await promisify(execFile)('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
-  let devnet, nodes;
-  t.after(async () => {
-    if (devnet?.kill('SIGINT')) await once(devnet, 'exit');
-    rmSync(dir, { recursive: true });
-  });
-  // If a port is taken, the devnet ends at once, and others are tried.
-  for (let port = 22401; port < 22500 && !nodes; port += 10) {
-    const flags = ['--json', '--providers', 0, '--dir', join(dir, `${port}`), '--port', port];
-    devnet = spawn(join(dir, 'kestrel'), ['devnet', ...flags], { stdio: ['ignore', 'pipe', 'inherit'] });
-    const { value } = await createInterface(devnet.stdout)[Symbol.asyncIterator]().next();
-    nodes = value && JSON.parse(value);
-  }
-  return nodes;
-}
-
 test('deploys the swap once, buys it room, and calls it within a limit', { timeout: 300_000 }, async (t) => {
-  const { replicas, watchers, key: keyFile } = await startDevnet(t);
+  const { replicas, watchers, key: keyFile } = await startDevnet(t, 22401);
   const [client, key] = [new Client({ replicas, watchers }), Key.import(readFileSync(keyFile, 'utf8'))];
   const deployment = { kind: 'deploy', image: readFileSync(new URL('../guest/samples/swap.app', root), 'hex'), cells: 100n };
   const { id: app } = await client.sendOnce(key, 'swap-1', deployment);

@@ -8,12 +8,15 @@ import { inspect } from 'node:util';
 import {
   chooseTip,
   formatAddress,
+  formatAmount,
   formatDollars,
   hashReference,
   Key,
   Order,
   parseAddress,
+  parseAmount,
   parseDollars,
+  plainAmount,
   roomPrice,
   verifyQuote,
 } from '@kestrel-bridge/client';
@@ -82,6 +85,36 @@ test('amounts', () => {
     if (written) assert.deepEqual([parseDollars(text), formatDollars(cents)], [cents, written]);
     else assert.throws(() => parseDollars(text), /not an amount|more money/, text);
   }
+});
+
+test('amounts of other assets', () => {
+  for (const { text, asset, units, written, plain, error } of vectors('asset amount')) {
+    if (error) assert.throws(() => parseAmount(text, asset), { message: error });
+    else assert.deepEqual([parseAmount(text, asset), formatAmount(units, asset), plainAmount(units, asset)], [units, written, plain]);
+  }
+});
+
+test('a move that could be read as cents or as units is not signed', () => {
+  const [order, asset] = [Order.parse(JSON.stringify(vectors('reference')[0].order)), '7'.repeat(64)];
+  const [pay, call] = [
+    { kind: 'pay', to: order.sender },
+    { kind: 'call', app: asset, allowance: 2000n },
+  ];
+  for (const move of [
+    { ...pay, asset, amount: 5n },
+    { ...pay, asset, amount: 5n, units: 5n },
+    { ...pay, units: 5n },
+    { ...pay, asset: undefined, units: 5n },
+    { ...pay, asset: 'EUR', units: 5n },
+    { ...pay, asset: '', units: 5n },
+    { ...pay, asset: '0'.repeat(64), units: 5n },
+    { ...pay, asset },
+    { ...call, asset, limit: 5n },
+    { ...call, limitUnits: 5n },
+    { ...call, payeeAsset: asset },
+    { kind: 'stake', asset, units: 5n },
+  ])
+    assert.throws(() => new Order({ ...order, move }), undefined, inspect(move));
 });
 
 test('bids', () => {

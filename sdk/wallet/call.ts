@@ -4,13 +4,26 @@ import { ConnectError, Code } from '@connectrpc/connect';
 
 import { afterTrial, type AppCall, type PlannedCall } from '../src/applications.js';
 import { mostCost } from '../src/bid.js';
-import { chooseTip, dataOf, formatDollars as dollars, parseDollars, wordsOf, type Client, type TryResponse } from '../src/index.js';
+import {
+  accountFeeLimit,
+  chooseTip,
+  dataOf,
+  formatAmount,
+  formatDollars as dollars,
+  parseAmount,
+  receivedOf,
+  sentOf,
+  wordsOf,
+  type Client,
+  type Denomination,
+  type TryResponse,
+} from '../src/index.js';
 import { facts, h, number, show } from './dom.js';
 import { SentAlready, type Request } from './outbox.js';
 import { element, on } from './page.js';
-import type { Facts } from './preview.js';
+import { sourceOf, type Facts } from './preview.js';
 import { confirm, grouped } from './review.js';
-import { sameMove } from './store.js';
+import { sameMove, sumIn } from './store.js';
 import { sentence } from './words.js';
 
 /** How old a dry run may grow before it is made again. */
@@ -26,10 +39,11 @@ interface Tried {
 
 export class CallForm {
   readonly #fields = element<HTMLFormElement>('call').elements as unknown as Record<
-    'app' | 'words' | 'limit' | 'allowance',
+    'app' | 'words' | 'limit' | 'allowance' | 'paidIn',
     HTMLInputElement
   >;
   #facts?: Facts;
+  #listed: Denomination[] = [];
   #tried?: Tried;
   #asked = { about: '', at: 0, pending: false };
   #drawn?: Request & { move: AppCall; shown: () => unknown }; // set only while it may be signed
@@ -39,14 +53,20 @@ export class CallForm {
     private readonly client: Client,
     private readonly me: string,
     private readonly sign: (request: Request) => Promise<void>,
+    /** That of the limit, unless it is dollars. */
+    private readonly asset?: Denomination,
   ) {
     on('call', 'input', 'call-failure', () => this.#draw());
     on('call', 'submit', 'call-failure', () => this.#submit());
     addEventListener('beforeunload', (event) => this.#signing && event.preventDefault());
   }
 
-  update(facts: Facts) {
-    this.#facts = facts;
+  update(facts: Facts, listed: Denomination[]) {
+    [this.#facts, this.#listed] = [facts, listed];
+    const paidIn = this.#fields.paidIn.value;
+    element('paying').hidden = listed.length === 0;
+    show(element('paid-in'), [h('option', { value: '' }, 'Dollars'), listed.map(({ id, symbol }) => h('option', { value: id }, symbol))]);
+    if (this.#fields.paidIn.value !== paidIn) this.#fields.paidIn.value = paidIn; // A new listing has moved the options.
     element('calling').hidden = !facts.standing.constants.blockFuel;
     this.#draw();
   }
@@ -61,7 +81,7 @@ export class CallForm {
       h('p', drawn.move.data ? ['With the numbers ', h('b', this.#fields.words.value.trim()), '.'] : 'With no numbers.'),
       drawn.shown(),
     ];
-    if (!(await confirm(`Call that may take ${dollars(drawn.move.limit ?? 0n)}`, reviewed))) return;
+    if (!(await confirm(`Call that may take ${formatAmount(sumIn(drawn.move), this.asset)}`, reviewed))) return;
     this.#signing = true;
     this.#draw();
     try {
@@ -83,10 +103,12 @@ export class CallForm {
     if (words.length > MOST_WORDS || words.some((word) => !/^\d+$/.test(word) || BigInt(word) >> 64n > 0n))
       throw new Error(`give up to ${MOST_WORDS} whole numbers below 2^64, with spaces between them and no commas`);
     if (!/^\d{0,9}$/.test(typed('allowance'))) throw new Error('the allowance is a whole number, with no commas');
+    const [most, payeeAsset] = [parseAmount(typed('limit') || '0', this.asset), this.#fields.paidIn.value];
     return {
       app: typed('app').toLowerCase(),
       data: dataOf(...words.map(BigInt)),
-      limit: parseDollars(typed('limit') || '0'),
+      ...(this.asset ? { asset: this.asset.id, limitUnits: most } : { limit: most }),
+      ...(payeeAsset && { payee: this.me, payeeAsset }),
       allowance: typed('allowance') ? BigInt(typed('allowance')) : undefined,
     };
   }
@@ -120,40 +142,48 @@ export class CallForm {
   #propose(): [shown: unknown, awaited?: string] {
     const call = this.#read();
     if (!this.#facts || this.#facts.silent) return [undefined, 'Waiting for the ledger…'];
-    const about = [call.app, call.data, call.limit, call.allowance].join();
+    const about = [call.app, call.data, call.limit, call.limitUnits, call.payeeAsset, call.allowance].join();
     void this.#try(call, about);
     if (this.#tried?.about !== about) return [undefined, 'Asking a watcher to try it…'];
     const { trial, failure } = this.#tried;
     if (failure instanceof ConnectError && [Code.NotFound, Code.InvalidArgument].includes(failure.code)) throw failure;
 
     const { standing, entries, maxTip } = this.#facts;
-    const { status, constants, rates, account } = standing;
-    const move = afterTrial(call, trial, constants, status.cellsSold);
+    const { status, constants, rates, account, purses = [] } = standing;
+    const paidIn = this.#listed.find(({ id }) => id === call.payeeAsset);
+    const opens = paidIn && !purses.some(({ asset }) => asset!.id === paidIn.id);
+    const move = afterTrial(
+      opens ? { ...call, maxAccountFee: accountFeeLimit(status.accountPrice) } : call,
+      trial,
+      constants,
+      status.cellsSold,
+    );
+    const own = [account, ...purses].map((a) => a?.index).concat(opens ? status.accounts : []);
     const [fee, tip] = [mostCost(constants, move), chooseTip({ constants, rates, sender: account }, move, maxTip)];
     const shown = () => [
-      trial
-        ? trialStory(trial, account?.index)
-        : h('p.alert.warn', `No watcher could try it, so it may fail at your cost. ${sentence(failure)}`),
+      trial ? trialStory(trial, own) : h('p.alert.warn', `No watcher could try it, so it may fail at your cost. ${sentence(failure)}`),
       facts([
-        ['The most that it may take, from Kestrel', dollars(move.limit ?? 0n)],
+        ['The most that it may take, from Kestrel', formatAmount(sumIn(move), this.asset)],
+        paidIn && ['It is to pay you in', `${paidIn.symbol}${opens ? ', and the fee opens your account of that' : ''}`],
         ['Allowance of fuel', number(move.allowance)],
         Boolean(move.cells) && ['Cells of storage that you buy for it', number(move.cells!)],
         tip > 0n && ['Tip, from your ledger balance', `${dollars(tip)} to ${dollars(maxTip)}`],
-        ['Fee, from your ledger balance', `${move.cells ? 'at most ' : ''}${dollars(fee)}`],
+        ['Fee, from your ledger balance', `${move.cells || opens ? 'at most ' : ''}${dollars(fee)}`],
       ]),
       h('p.note', 'It may act otherwise when the call is made, so only the limit protects you. The fee is paid even if it fails.'),
     ];
     if (!account) return [shown(), 'You have no account yet. It opens when somebody pays your address.'];
+    if (!sourceOf(this.#facts)) return [shown(), `You have no account in ${this.asset!.symbol} yet.`];
     if (fee + tip > account.balance) return [shown(), `The fee is more than your ledger balance, which is ${dollars(account.balance)}.`];
     if (entries.some((e) => e.state === 'sending' && sameMove(e.order.move, move)))
       return [shown(), 'You have signed the same call already, and it could still be made.'];
-    this.#drawn = { move, terms: { maxTip: tip > 0n ? maxTip : 0n, moveFee: constants.moveFee }, seen: entries, shown };
+    this.#drawn = { move, asset: this.asset, terms: { maxTip: tip > 0n ? maxTip : 0n, moveFee: constants.moveFee }, seen: entries, shown };
     return [shown()];
   }
 }
 
 /** Whatever the application says is shown as a quotation, so that it cannot pass for the page's own words. */
-function trialStory({ accepted, rejection, result, report, payments }: TryResponse, me?: number) {
+function trialStory({ accepted, rejection, result, report, payments }: TryResponse, own: (number | undefined)[]) {
   if (!accepted) {
     const says = result.length > 0 && ` The application says: “${new TextDecoder().decode(result)}”`;
     return h(
@@ -163,11 +193,13 @@ function trialStory({ accepted, rejection, result, report, payments }: TryRespon
       says,
     );
   }
-  const { sent = 0n, received = 0n } = payments.find(({ account }) => account === me) ?? {};
+  const changes = payments
+    .filter(({ account }) => own.includes(account))
+    .map((p) => (receivedOf(p) > 0n ? `get ${formatAmount(receivedOf(p), p.asset)}` : `pay ${formatAmount(sentOf(p), p.asset)}`));
   return h(
     'p.alert.good',
     'A watcher says that it would be accepted',
     result.length > 0 && `, with the result ${wordsOf(result).join(' ')}`,
-    `. You would ${received > 0n ? `get ${dollars(received)}` : `pay ${dollars(sent)}`} in Kestrel.`,
+    `. You would ${changes.join(' and ') || 'pay nothing'} in Kestrel.`,
   );
 }

@@ -1,10 +1,21 @@
 // The form that makes a move. What is signed is the move that was reviewed, and never for less than was shown with it.
 
-import { formatDollars as dollars, parseAddress, parseDollars, parseTag, Unsold, type Client } from '../src/index.js';
+import {
+  formatAmount,
+  formatDollars as dollars,
+  parseAddress,
+  parseAmount,
+  parseTag,
+  plainAmount,
+  sumOf,
+  Unsold,
+  type Client,
+  type Denomination,
+} from '../src/index.js';
 import { facts, h, show } from './dom.js';
 import { SentAlready, type Request } from './outbox.js';
 import { element, on } from './page.js';
-import { depositBar, largestAmount, preview, type Facts } from './preview.js';
+import { depositBar, largestAmount, preview, sourceOf, type Facts, type Known } from './preview.js';
 import { review, type Proposal } from './review.js';
 import { givesAccount, mayRetry, sameMove, type Entry, type Payment } from './store.js';
 import { duration, sentence } from './words.js';
@@ -28,7 +39,7 @@ export class Form {
   >;
   #facts?: Facts;
   #quote?: { amount: bigint; least?: bigint; whyNot?: string }; // It has one of the last two.
-  #recipient?: { address: string; exists: boolean };
+  #recipient?: { address: string; accountsToOpen: bigint };
   #asked = { about: '', at: 0, pending: false };
   #drawn?: Proposal; // set only while it may be signed
   #last?: { amount: bigint; arrives: bigint };
@@ -41,7 +52,12 @@ export class Form {
     private readonly client: Client,
     private readonly me: string,
     private readonly sign: (request: Request) => Promise<void>,
+    private readonly asset?: Denomination,
   ) {
+    if (asset) {
+      this.#fields.speed.value = 'free';
+      element('fast').closest('label')!.hidden = true; // Only dollars have fast exits.
+    }
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
       if (name !== 'anyway') this.#fields.anyway.checked = false;
@@ -70,8 +86,8 @@ export class Form {
 
   /** Types a fast withdrawal in, so that its price is shown afresh. Signing it then makes no second order. */
   fill(entry: Entry) {
-    if (entry.order.move.kind !== 'withdraw') return;
-    const { kind, to, amount, tag = '' } = entry.order.move;
+    if (entry.order.move.kind !== 'withdraw' || entry.asset || this.asset) return;
+    const { kind, to, amount = 0n, tag = '' } = entry.order.move;
     this.#again = entry;
     const fields = this.#fields;
     [fields.kind.value, fields.speed.value, fields.to.value, fields.amount.value] = [kind, 'fast', to, dollars(amount).slice(1)];
@@ -88,7 +104,8 @@ export class Form {
     const [kind, { to }, typed] = [this.#kind, this.#read(), this.#fields.amount.value];
     if (to !== undefined && to !== this.me) await this.#lookUp(to);
     if (!this.#facts || kind !== this.#kind || to !== this.#read().to || typed !== this.#fields.amount.value) return;
-    this.#fields.amount.value = dollars(largestAmount(kind, this.#facts, this.#hasAccount(to))).slice(1);
+    const largest = largestAmount(kind, this.#facts, this.#hasAccount(to));
+    this.#fields.amount.value = this.asset ? plainAmount(largest, this.asset) : dollars(largest).slice(1);
     this.#fields.amount.dispatchEvent(new Event('input', { bubbles: true }));
   }
 
@@ -137,8 +154,10 @@ export class Form {
     return {
       amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), (text) => {
         if (/^\$?\d[\d,]*,\d*$/.test(text))
-          throw new Error('a comma can mean two things, so write 1000 for a thousand dollars, and 10.50 for cents');
-        return parseDollars(text.replace(/(?<=^\$?\d+)\.$/, '').replace(/(?<=^\$?)\.(?=\d\d?$)/, '0.'));
+          throw new Error(
+            `a comma can mean two things, so write 1000 for a thousand${this.asset ? ', and a point before a fraction' : ' dollars, and 10.50 for cents'}`,
+          );
+        return parseAmount(text.replace(/(?<=^\$?\d+)\.$/, '').replace(/(?<=^\$?)\.(?=\d+$)/, '0.'), this.asset);
       }),
       to: field(to, to.value.length < this.me.length, (text) => {
         if (!text && KINDS[this.#kind].toSelf) return this.me;
@@ -167,14 +186,14 @@ export class Form {
   }
 
   async #lookUp(address: string) {
-    const { account } = await this.client.ledger.account({ by: { case: 'key', value: address } });
-    this.#recipient = { address, exists: Boolean(account) };
+    this.#recipient = { address, accountsToOpen: await this.client.accountsToOpen(address, this.asset?.id) };
   }
 
   /** Says whether an address has an account, or gets one by an earlier move from here. It is undefined until the ledger has said. */
   #hasAccount(to?: string): boolean | undefined {
-    if (to === this.me || this.#facts?.entries.some((e) => e.order.move.to === to && givesAccount(e))) return true;
-    return this.#recipient?.address === to ? this.#recipient?.exists : undefined;
+    const opensIt = (e: Entry) => e.order.move.to === to && e.order.move.asset === this.asset?.id && givesAccount(e);
+    if (to === this.me || this.#facts?.entries.some(opensIt)) return true;
+    return this.#recipient && this.#recipient.address === to ? this.#recipient.accountsToOpen === 0n : undefined;
   }
 
   #draw() {
@@ -185,18 +204,20 @@ export class Form {
     element('speeds').hidden = kind !== 'withdraw';
     if (!this.#facts) return show(element('awaited'), 'Waiting for the ledger…');
     element('tagging').hidden = !this.#facts.standing.constants.rules;
-    void this.#ask(kind === 'withdraw' ? amount : undefined, to === this.me ? undefined : to);
+    void this.#ask(kind === 'withdraw' && !this.asset ? amount : undefined, to === this.me ? undefined : to);
 
-    const fast = kind === 'withdraw' && this.#fields.speed.value === 'fast';
+    const fast = kind === 'withdraw' && !this.asset && this.#fields.speed.value === 'fast';
     const { least, whyNot } = (amount && this.#quote?.amount === amount && this.#quote) || {};
     const arrives = fast ? least : amount;
     const recipientExists = this.#hasAccount(to);
-    if (kind === 'withdraw') drawSpeeds(this.#facts, recipientExists, amount, least, whyNot);
+    const known = { ...this.#facts, recipientExists: recipientExists ?? true, recipientHasDollars: this.#recipient?.accountsToOpen === 1n };
+    if (kind === 'withdraw' && !this.asset) drawFast(known, amount, least, whyNot);
+    if (kind === 'withdraw') drawUsual(known, amount);
     const move: Payment | undefined =
       amount !== undefined && to !== undefined && tag !== undefined && recipientExists !== undefined
-        ? { kind, to, amount, ...(tag && { tag }) }
+        ? { kind, to, ...sumOf(amount, this.asset), ...(tag && { tag }) }
         : undefined;
-    const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! }, fast);
+    const p = move && preview(move, known, fast);
     const problem = p?.problem ?? depositBar(kind, this.#facts);
     const warnings = p && !problem ? p.warnings : [];
     const priced = p && arrives !== undefined;
@@ -207,7 +228,7 @@ export class Form {
             ? ['Fees, from the amount', `at most ${dollars(amount! - arrives)}`]
             : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
           p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
-          [to === this.me ? 'You get' : 'They get', `${fast ? 'at least ' : ''}${dollars(arrives)}`],
+          [to === this.me ? 'You get' : 'They get', `${fast ? 'at least ' : ''}${formatAmount(arrives, this.asset)}`],
         ]),
       p?.notes.map((note) => h('p.note', note)),
       warnings.map((warning) => h('p.alert.warn', warning)),
@@ -236,6 +257,7 @@ export class Form {
       p && !awaited && !this.#signing
         ? {
             move: move.kind === 'pay' || p.maxAccountFee ? { ...move, maxAccountFee: p.maxAccountFee } : move,
+            asset: this.asset,
             terms: { ...p.terms, least: fast ? least : undefined },
             seen: this.#facts.entries,
             again: this.#again && sameMove(this.#again.order.move, move) ? this.#again : undefined,
@@ -247,15 +269,19 @@ export class Form {
         : undefined;
     const button = element<HTMLButtonElement>('sign');
     button.disabled = !this.#drawn;
-    show(button, this.#signing ? 'Signing…' : [KINDS[kind].verb, amount && ` ${dollars(amount)}`, amount && fast && ' fast']);
+    show(
+      button,
+      this.#signing ? 'Signing…' : [KINDS[kind].verb, amount && ` ${formatAmount(amount, this.asset)}`, amount && fast && ' fast'],
+    );
   }
 }
 
-function drawSpeeds(facts: Facts, recipientExists: boolean | undefined, amount?: bigint, least?: bigint, whyNot?: string) {
-  const { status, constants } = facts.standing;
-  const option = (id: string, cost: string, time: string | false, note: string) =>
-    show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
-  if (recipientExists === false) whyNot = 'That address has no account yet.';
+const option = (id: string, cost: string, time: string | false, note: string) =>
+  show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
+
+function drawFast(facts: Known, amount?: bigint, least?: bigint, whyNot?: string) {
+  const { constants } = facts.standing;
+  if (!facts.recipientExists) whyNot = 'That address has no account yet.';
   if (facts.silent || whyNot) option('fast', 'Not now', false, facts.silent ? 'The ledger does not answer.' : whyNot!);
   else {
     const cost = amount ? (least ? dollars(amount - least) : '…') : 'Small fee';
@@ -266,16 +292,19 @@ function drawSpeeds(facts: Facts, recipientExists: boolean | undefined, amount?:
       'A provider pays at once. If none will, you are told why, and lose nothing.',
     );
   }
+}
 
-  const { fee, tip } = preview({ kind: 'withdraw', to: '', amount: amount ?? 1n }, { ...facts, recipientExists: recipientExists ?? true });
-  const cost = facts.standing.account ? fee + tip : 0n;
+function drawUsual(facts: Known, amount = 1n) {
+  const { status, constants } = facts.standing;
+  const { fee, tip } = preview({ kind: 'withdraw', to: '', ...sumOf(amount, facts.asset) }, facts);
+  const cost = sourceOf(facts) ? fee + tip : 0n;
   const { expected, latest, delayed, why } = status.forecast!;
   const until = (height: bigint) => duration(height - status.height, constants);
   const doubt = facts.silent ? 'The ledger does not answer.' : facts.alarmed ? 'An alarm stands, so it may never be paid.' : delayed && why;
   const charged =
     fee > constants.moveFee
       ? ' The price includes opening the recipient’s account.'
-      : cost > 0n && tip === 0n && recipientExists !== false
+      : cost > 0n && tip === 0n && facts.recipientExists
         ? ` Only one in each ${status.constants!.closeBlocks ? duration(constants.epochBlocks, constants) : 'epoch'} is free.`
         : '';
   show(element('usual'), cost > 0n ? 'Standard' : 'Free');

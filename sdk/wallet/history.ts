@@ -3,7 +3,7 @@
 import { Code } from '@connectrpc/connect';
 
 import { placeOf } from '../src/feed.js';
-import { EventKind, UndoneError, type Client, type Event } from '../src/index.js';
+import { EventKind, plainKind, receivedOf, sentOf, UndoneError, type Client, type Denomination, type Event } from '../src/index.js';
 import { idOf, type Entry } from './store.js';
 
 /** How many events a page holds. */
@@ -14,9 +14,9 @@ const RESULT_MS = 3_600_000;
 /** A saved move as it stands now, however many events it has led to. A stake's return and an adjustment are given the same form. */
 export interface Item {
   move: Pick<Move, 'id' | 'kind' | 'sender' | 'to' | 'amount' | 'saved' | 'message' | 'withdrawal'> &
-    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey' | 'refund' | 'tag' | 'app'>>;
+    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey' | 'refund' | 'tag' | 'app' | 'asset' | 'units'>>;
   verdict?: Event['verdict'];
-  /** What a call or an adjustment added to the balance in Kestrel. It is negative for a loss. */
+  /** What a call or an adjustment added to the balance in Kestrel, in the page's asset. It is negative for a loss. */
   change?: bigint;
   /** The application behind it, and the events of the account's own call. */
   appCall?: Event['appCall'];
@@ -40,6 +40,7 @@ export class History {
   constructor(
     private readonly client: Client,
     private readonly key: string,
+    private readonly asset?: Denomination,
   ) {}
 
   turn(older: boolean) {
@@ -56,9 +57,11 @@ export class History {
   async refresh(head: string, last?: Entry): Promise<boolean> {
     const cursor = this.#cursors.at(-1);
     if (this.page && `${head} ${cursor}` === this.#shown) return false;
-    const feed = await this.client.feed({ key: this.key, cursor, limit: PAGE_EVENTS, newestFirst: true }).catch((error) => {
-      if (!cursor || !(error instanceof UndoneError || error?.code === Code.InvalidArgument)) throw error;
-    });
+    const feed = await this.client
+      .feed({ key: this.key, asset: this.asset?.id, cursor, limit: PAGE_EVENTS, newestFirst: true })
+      .catch((error) => {
+        if (!cursor || !(error instanceof UndoneError || error?.code === Code.InvalidArgument)) throw error;
+      });
     if (!feed) {
       this.showNewest(); // A restore has undone that page's cursor, or left it above the newest block.
       return true;
@@ -69,8 +72,9 @@ export class History {
     if (cursor !== this.#cursors.at(-1)) return false;
     for (const e of feed.events) {
       const kind = e.kind === EventKind.ADJUSTMENT ? 'adjustment' : 'return';
-      const move = e.move ?? { id: e.cursor, kind, sender: this.key, to: '', amount: e.received + e.sent, saved: e.at };
-      const change = ['call', 'adjustment'].includes(move.kind) ? e.received - e.sent : undefined;
+      const sum = { asset: e.asset, amount: e.received + e.sent, units: e.receivedUnits + e.sentUnits };
+      const move = e.move ?? { id: e.cursor, kind, sender: this.key, to: '', ...sum, saved: e.at };
+      const change = ['call', 'adjustment'].includes(plainKind(move.kind)) ? receivedOf(e) - sentOf(e) : undefined;
       items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict, change, appCall: e.appCall });
     }
     this.page = { height: feed.height, items: [...items.values()], newer: Boolean(cursor), older: feed.more ? feed.cursor : undefined };
@@ -81,11 +85,11 @@ export class History {
   async #own(last?: Entry): Promise<Item[]> {
     const { ledger } = this.client;
     const [{ withdrawals }, made] = await Promise.all([
-      ledger.withdrawals({ key: this.key, limit: 2 * PAGE_EVENTS }),
+      ledger.withdrawals({ key: this.key, asset: this.asset?.id, limit: 2 * PAGE_EVENTS }),
       last && last.time > Date.now() - RESULT_MS ? ledger.move({ id: idOf(last), expiry: last.order.expiry }) : undefined,
     ]);
     const moves: Item['move'][] = withdrawals.filter((w) => !w.settled && !w.sale).map((w) => ({ ...w, kind: 'withdraw', withdrawal: w }));
-    if (made?.move) moves.push(made.move);
+    if (made?.move && made.move.asset?.id === this.asset?.id) moves.push(made.move);
     return Promise.all(moves.map(async (move) => ({ move, verdict: await this.#verdictOn(move).catch(() => undefined) })));
   }
 

@@ -4,7 +4,12 @@
 import {
   Client,
   DEFAULT_MAX_TIP,
+  formatAmount,
   formatDollars as dollars,
+  heldOf,
+  parseAmount,
+  sumOf,
+  type Denomination,
   GatewayError,
   gatherAlarms,
   Key,
@@ -15,6 +20,7 @@ import {
   type StatusResponse,
 } from '../src/index.js';
 import { activity, storedActivity } from './activity.js';
+import { Assets, chosenAsset } from './assets.js';
 import { Audit } from './audit.js';
 import { CallForm } from './call.js';
 import { h, number, show } from './dom.js';
@@ -24,7 +30,7 @@ import { askForKey, askToKeepStorage, offerCopies } from './keys.js';
 import { showNotices } from './notices.js';
 import { Outbox, type Request } from './outbox.js';
 import { DOUBLE_CLICK_MS, element, on, reload, repeat } from './page.js';
-import type { Standing } from './preview.js';
+import { newestOf, sourceOf, type Standing } from './preview.js';
 import { mayRetry, Store, type Entry } from './store.js';
 import { blockMs, sentence } from './words.js';
 
@@ -37,7 +43,8 @@ interface Nodes {
   faucet: string;
 }
 
-const PLAY_MONEY = 1000_00n;
+/** In whole units of any asset. */
+const PLAY_MONEY = '1000';
 /** How long the ledger may be silent before the user is told. */
 const SILENCE_MS = 6000;
 /** How often the watchers are asked for alarms, and the ledger whether it has been restored. */
@@ -47,6 +54,7 @@ const NODES_MS = 30_000;
 
 /** The page once it has a key. A loop each reads the storage, asks the ledger, and asks for the balance in Kestrel, the feed and the alarms. */
 class Wallet {
+  readonly #assets: Assets;
   readonly #outbox: Outbox;
   readonly #history: History;
   readonly #form: Form;
@@ -69,24 +77,31 @@ class Wallet {
     private readonly client: Client,
     private readonly store: Store,
     private readonly key: Key,
+    /** What the page is about, unless that is dollars. */
+    private readonly asset?: Denomination,
   ) {
+    this.#assets = new Assets(client, asset);
     this.#outbox = new Outbox(
       this.client,
       store,
       key.address,
       nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
       () => void this.#draw(),
-      async () => this.#askAlarms(await client.ledger.status({})),
+      async (id) => {
+        const status = await client.ledger.status({});
+        return id === asset?.id ? this.#askAlarms(status) : this.#gatherAlarms(status, id);
+      },
     );
-    this.#history = new History(this.client, key.address);
-    this.#form = new Form(this.client, key.address, (request) => this.#start(key, request));
-    this.#callForm = new CallForm(this.client, key.address, (request) => this.#start(key, request));
+    this.#history = new History(this.client, key.address, asset);
+    this.#form = new Form(this.client, key.address, (request) => this.#start(key, request), asset);
+    this.#callForm = new CallForm(this.client, key.address, (request) => this.#start(key, request), asset);
   }
 
   async run() {
     this.#maxTip = (await this.store.get('maxTip')) ?? DEFAULT_MAX_TIP;
     element<HTMLInputElement>('max-tip').value = dollars(this.#maxTip).slice(1);
     show(element('address'), this.key.address);
+    if (this.asset) show(element('faucet'), `Get 1,000 ${this.asset.symbol} of play money`);
     this.#listen();
     void askToKeepStorage();
     const audit = new Audit(this.client, this.store);
@@ -107,6 +122,11 @@ class Wallet {
     ]);
   }
 
+  /** The user's account in the page's asset. */
+  get #source() {
+    return this.#standing && sourceOf({ standing: this.#standing, asset: this.asset });
+  }
+
   async #start(signer: Key, request: Request) {
     const serial = await this.#outbox.start(signer.address, request);
     this.#history.showNewest();
@@ -116,10 +136,11 @@ class Wallet {
 
   #listen() {
     on('faucet', 'click', 'key-failure', async () => {
-      if (!this.#standing?.account) this.#form.choose('deposit'); // a new account has nothing in Kestrel to withdraw
-      const [button, move] = [element<HTMLButtonElement>('faucet'), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY } as const];
+      if (!this.#source) this.#form.choose('deposit'); // a new account has nothing in Kestrel to withdraw
+      const [button, { asset }] = [element<HTMLButtonElement>('faucet'), this];
+      const move = { kind: 'pay', to: this.key.address, ...sumOf(parseAmount(PLAY_MONEY, asset), asset) } as const;
       button.disabled = true;
-      await this.#start(Key.import(this.nodes.faucet), { move, terms: { maxTip: this.#maxTip }, seen: this.#entries }).finally(() =>
+      await this.#start(Key.import(this.nodes.faucet), { move, asset, terms: { maxTip: this.#maxTip }, seen: this.#entries }).finally(() =>
         setTimeout(() => (button.disabled = false), DOUBLE_CLICK_MS),
       );
     });
@@ -188,25 +209,29 @@ class Wallet {
 
   async #askStanding(status: StatusResponse): Promise<Standing> {
     const { ledger } = this.client;
-    const [rates, { account, height }] = await Promise.all([
+    const [rates, { account, purses, height }] = await Promise.all([
       ledger.rates({}),
-      ledger.account({ by: { case: 'key', value: this.key.address } }),
+      ledger.account({ by: { case: 'key', value: this.key.address }, purses: status.assets > 0 }),
+      this.#assets.refresh(status),
     ]);
-    const unmade = this.#entries.filter((e) => e.state === 'sending' || mayRetry(e));
+    const unmade = this.#entries.filter((e) => e.order.move.asset === this.asset?.id && (e.state === 'sending' || mayRetry(e)));
     const recipients = new Set(unmade.flatMap((e) => e.order.move.to ?? [])); // A restore can take an account away, so all are asked after.
-    await Promise.all(
-      [...recipients].map(async (to) =>
-        this.#recipients.set(to, Boolean((await ledger.account({ by: { case: 'key', value: to } })).account)),
-      ),
-    );
+    await Promise.all([...recipients].map(async (to) => this.#recipients.set(to, Boolean(await this.client.account(to, this.asset?.id)))));
     const unsaved = await this.#outbox.lookUpUnanswered(this.nodes.chain);
-    return { status, constants: status.constants!, rates, account, accountHeight: height, unsaved };
+    return { status, constants: status.constants!, rates, account, purses, accountHeight: height, unsaved };
   }
 
   async #askAlarms(status = this.#standing?.status): Promise<Alarms> {
-    const alarms = (this.#alarms = await gatherAlarms(status, this.nodes));
+    const alarms = (this.#alarms = await this.#gatherAlarms(status, this.asset?.id));
     await this.#draw();
     return alarms;
+  }
+
+  async #gatherAlarms(status?: StatusResponse, asset?: string): Promise<Alarms> {
+    if (asset === undefined) return gatherAlarms(status, this.nodes);
+    const listed = await this.client.asset(asset, { signal: AbortSignal.timeout(SILENCE_MS) }).catch(() => undefined);
+    const alarms = await gatherAlarms(status, this.nodes, { asset: listed });
+    return { ...alarms, unknown: alarms.unknown || !listed };
   }
 
   // Another tab may have saved the key's file, or forgotten the key.
@@ -217,7 +242,7 @@ class Wallet {
   }
 
   async #askWatchers() {
-    const [account, head] = [this.#standing?.account, this.#standing?.status.head];
+    const [account, head] = [this.#source, this.#standing?.status.head];
     if (!account || (this.#inKestrel?.unconfirmed && head === this.#balanceAsOf)) return;
     this.#balanceAsOf = head;
     this.#inKestrel = await this.#askBalance(account.index).catch(() => undefined);
@@ -250,17 +275,20 @@ class Wallet {
     this.#entries = await this.#outbox.list(this.nodes.chain);
     if (!this.#standing) return show(element('activity'), storedActivity(this.#entries));
     const [standing, inKestrel] = [this.#standing, this.#inKestrel];
-    const { status, account } = standing;
+    const [{ status, account }, source, { asset }] = [standing, this.#source, this];
+    this.#assets.draw(standing.purses ?? []);
     show(element('pulse'), `${status.name} · block ${number(status.height)}`);
-    const balance = (id: string, cents: bigint | undefined, note: string) =>
-      show(element(id), h('p.figure', cents === undefined ? '…' : dollars(cents)), h('p.note', note));
-    balance('on-ledger', account?.balance ?? 0n, 'Withdrawals arrive here, and fees come from here.');
-    balance('in-kestrel', account ? (inKestrel?.unconfirmed?.balance ?? inKestrel?.balance) : 0n, this.#kestrelNote());
+    const balance = (id: string, units: bigint | undefined, note: string) =>
+      show(element(id), h('p.figure', units === undefined ? '…' : formatAmount(units, asset)), h('p.note', note));
+    const fees = asset ? `. Fees come from your ${dollars(account?.balance ?? 0n)} on the ledger.` : ', and fees come from here.';
+    balance('on-ledger', source ? heldOf(source) : 0n, `Withdrawals arrive here${fees}`);
+    balance('in-kestrel', source ? newestOf(inKestrel) : 0n, this.#kestrelNote());
     element('unopened').hidden = Boolean(account);
     element('faucet').hidden = !this.nodes.faucet;
-    element('faucet').classList.toggle('primary', !account);
+    element('faucet').classList.toggle('primary', !source);
     const facts = {
       standing,
+      asset,
       inKestrel,
       entries: this.#entries,
       recipients: this.#recipients,
@@ -271,16 +299,18 @@ class Wallet {
     };
     show(element('activity'), activity(this.key.address, this.#history.page, facts));
     this.#form.update(facts);
-    this.#callForm.update(facts);
+    this.#callForm.update(facts, this.#assets.listed);
   }
 
   #kestrelNote(): string {
     if (this.#watcherFailed) return 'No watcher gives this balance now, so this page cannot warn you of an overdraft.';
     if (!this.#inKestrel) return 'Deposits arrive here.';
-    const { balance, unconfirmed } = this.#inKestrel;
-    if (!unconfirmed) return 'As of the last confirmed epoch. Later moves are not counted.';
-    if (unconfirmed.balance === 0n && balance === 0n) return 'Deposits arrive here.';
-    return unconfirmed.balance === balance ? 'All of it is confirmed.' : `Unconfirmed. The last confirmed balance is ${dollars(balance)}.`;
+    const [confirmed, newest] = [heldOf(this.#inKestrel), newestOf(this.#inKestrel)];
+    if (!this.#inKestrel.unconfirmed) return 'As of the last confirmed epoch. Later moves are not counted.';
+    if (newest === 0n && confirmed === 0n) return 'Deposits arrive here.';
+    return newest === confirmed
+      ? 'All of it is confirmed.'
+      : `Unconfirmed. The last confirmed balance is ${formatAmount(confirmed, this.asset)}.`;
   }
 }
 
@@ -302,8 +332,9 @@ async function main() {
   }
   const key = Key.import((await store.get('key'))!.secret);
   element('welcome').hidden = true;
+  const asset = await chosenAsset(client);
   element('wallet').hidden = false;
-  await new Wallet(nodes, client, store, key).run().finally(() => (element('rescue').hidden = false));
+  await new Wallet(nodes, client, store, key, asset).run().finally(() => (element('rescue').hidden = false));
 }
 
 main().catch((error) => {

@@ -1,16 +1,19 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
-import { accountFeeLimit, chooseTip, ESCROW, goingRate, formatDollars as dollars } from '../src/index.js';
-import type { Account, BalanceResponse, Constants, RatesResponse, StatusResponse } from '../src/index.js';
+import { accountFeeLimit, chooseTip, ESCROW, formatAmount, formatDollars as dollars, goingRate, heldOf, sumOf } from '../src/index.js';
+import type { Account, BalanceResponse, Constants, Denomination, RatesResponse, StatusResponse } from '../src/index.js';
 import { mostCost } from '../src/bid.js';
-import { mayUseFreeWithdrawal, sameMove, THIS_TAB, type Entry, type PageMove, type Payment, type Terms } from './store.js';
+import { mayUseFreeWithdrawal, sameMove, sumIn, THIS_TAB, type Entry, type PageMove, type Payment, type Terms } from './store.js';
 
 /** What the page last heard from the ledger. */
 export interface Standing {
   status: StatusResponse;
   constants: Constants;
   rates: RatesResponse;
+  /** That of dollars, which pays every fee. */
   account?: Account;
+  /** Its accounts of other assets. */
+  purses?: Account[];
   /** The block as of which the account was read. */
   accountHeight: bigint;
   /** The serials of the entries that no block up to then holds, by the ledger's word. */
@@ -20,9 +23,11 @@ export interface Standing {
 /** All that the page knows. */
 export interface Facts {
   standing: Standing;
+  /** What the page is about, unless that is dollars. Its balance in Kestrel and its previews are of this. */
+  asset?: Denomination;
   inKestrel?: BalanceResponse;
   entries: Entry[];
-  /** Whether they have accounts, for the recipients of entries that may be sent again. */
+  /** Whether they have accounts in that asset, for the recipients of entries that may be sent again. */
   recipients: Map<string, boolean>;
   maxTip: bigint;
   alarmed: boolean;
@@ -33,7 +38,15 @@ export interface Facts {
 }
 
 /** All that a preview depends on, besides the move. */
-export type Known = Facts & { recipientExists: boolean };
+export type Known = Facts & {
+  recipientExists: boolean;
+  /** In another asset, a recipient who has a dollar account needs only one more. Any other needs two. */
+  recipientHasDollars?: boolean;
+};
+
+/** The user's account in the page's asset. */
+export const sourceOf = ({ standing, asset }: Pick<Facts, 'standing' | 'asset'>): Account | undefined =>
+  asset ? standing.purses?.find((purse) => purse.asset!.id === asset.id) : standing.account;
 
 export interface Preview {
   /** From the ledger balance. */
@@ -62,16 +75,22 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
     };
   const { status, constants, rates, account } = known.standing;
   const opens = !known.recipientExists && (move.kind === 'pay' || Boolean(constants.rules));
-  const accountFee = opens ? status.accountPrice : 0n;
+  const accounts = known.asset && !known.recipientHasDollars ? 2n : 1n;
+  const accountFee = opens ? accounts * status.accountPrice : 0n;
+  const freeWithdrawal = Boolean(sourceOf(known)?.freeWithdrawal);
   const rises = opens && status.accountPrice > constants.accountFee;
-  const maxAccountFee = rises || (opens && accountFee === 0n) ? accountFeeLimit(accountFee) : accountFee;
-  const tip = chooseTip({ constants, rates, sender: account, accountFee }, { ...move, maxAccountFee }, known.maxTip);
-  const free =
-    move.kind === 'withdraw' && !opens && tip === 0n && Boolean(account?.freeWithdrawal) && !known.entries.some(mayUseFreeWithdrawal);
+  const maxAccountFee = rises || (opens && accountFee === 0n) ? accountFeeLimit(status.accountPrice, accounts) : accountFee;
+  const tip = chooseTip(
+    { constants, rates, sender: account && { ...account, freeWithdrawal }, accountFee },
+    { ...move, maxAccountFee },
+    known.maxTip,
+  );
+  const free = move.kind === 'withdraw' && !opens && tip === 0n && freeWithdrawal && !inAsset(known).some(mayUseFreeWithdrawal);
   const fee = free ? 0n : constants.moveFee + accountFee;
   const going = goingRate(rates, move.kind);
   const notes = [
-    opens && `Nobody has paid this address before, so the fee includes ${dollars(status.accountPrice)} to open its account.`,
+    opens &&
+      `Nobody has paid this address ${known.asset ? `in ${known.asset.symbol} ` : ''}before, so the fee includes ${dollars(accountFee)} to open its account.`,
     rises && 'That price rises with each new account. You will pay at most a quarter more.',
     tip > 0n && `Blocks are crowded. If others outbid it, the tip may rise as far as your limit of ${dollars(known.maxTip)}.`,
     tip < going &&
@@ -97,8 +116,10 @@ export function depositBar(kind: PageMove['kind'], { alarmed, unwatched }: Facts
   return `No deposit is taken while ${cause}, since the money could be lost. The top of this page says why.`;
 }
 
+const inAsset = ({ entries, asset }: Facts) => entries.filter((e) => e.order.move.asset === asset?.id);
 const isText = (text: unknown) => typeof text === 'string';
 const fromKestrel = (move: Payment) => move.kind === 'withdraw' || move.kind === 'transfer';
+const centsFromLedger = (move: Payment) => (fromKestrel(move) ? 0n : (move.amount ?? 0n));
 
 function problem(move: Payment, known: Known, charges: bigint, opens: boolean): string | undefined {
   const [{ recipientExists }, { account, constants }, bar] = [known, known.standing, depositBar(move.kind, known)];
@@ -106,15 +127,20 @@ function problem(move: Payment, known: Known, charges: bigint, opens: boolean): 
   if (move.to === ESCROW)
     return 'That is the escrow’s address. Money that is sent there is credited to nobody, and never comes back. To put money into Kestrel, deposit it to yourself.';
   if (!account) return 'You have no account yet. It opens when somebody pays your address.';
-  if (move.amount === 0n) return 'The amount must be at least $0.01.';
+  const [{ asset }, source] = [known, sourceOf(known)];
+  if (!source) return `You have no account in ${asset!.symbol} yet. It opens when somebody sends you some.`;
+  if (sumIn(move) === 0n) return `The amount must be at least ${formatAmount(1n, asset)}.`;
+  if (asset && !fromKestrel(move) && sumIn(move) > source.units)
+    return `This takes ${formatAmount(sumIn(move), asset)} from your ledger balance, which is ${formatAmount(source.units, asset)}.`;
   if (!recipientExists && !opens)
     return `That address has no account yet. ${constants.rules ? 'Choose the slower way, which opens one.' : 'Open one for it with a payment, under Pay.'}`;
-  const cost = charges + (fromKestrel(move) ? 0n : move.amount);
+  const cost = charges + centsFromLedger(move);
   if (cost <= account.balance) return undefined;
   const period = constants.closeBlocks ? 'period' : 'epoch';
   const lack = `takes ${dollars(cost)} from your ledger balance, which is ${dollars(account.balance)}.`;
   if (move.kind === 'withdraw' && !opens)
     return `You have used this ${period}’s free withdrawal, and another ${lack} The next ${period} brings a new one.`;
+  if (asset) return `Fees are dollars, and this ${lack}`;
   return `With its fee, this ${lack}${fromKestrel(move) ? ' First withdraw that much to yourself.' : ''}`;
 }
 
@@ -129,28 +155,36 @@ const uncounted = (entries: Entry[], height?: bigint) =>
 
 const sum = (amounts: bigint[]) => amounts.reduce((a, b) => a + b, 0n);
 
-function leavingKestrel({ entries, inKestrel }: Facts): bigint {
-  return sum(
-    uncounted(entries, inKestrel?.unconfirmed?.height).map(({ order: { move } }) =>
-      move.kind === 'call' ? (move.limit ?? 0n) : fromKestrel(move) ? move.amount : 0n,
-    ),
-  );
+function leavingKestrel(facts: Facts): bigint {
+  const moves = uncounted(inAsset(facts), facts.inKestrel?.unconfirmed?.height).map((e) => e.order.move);
+  return sum(moves.filter((move) => move.kind === 'call' || fromKestrel(move)).map(sumIn));
 }
 
-/** The most that the moves under way may take from the ledger balance. */
+/** What the moves under way take from the ledger balance of another asset than dollars. */
+function leavingPurse(facts: Facts): bigint {
+  const moves = uncounted(inAsset(facts), facts.standing.accountHeight).map((e) => e.order.move);
+  return sum(moves.filter((move) => move.kind !== 'call' && !fromKestrel(move)).map(sumIn));
+}
+
+/** The most cents that the moves under way may take from the ledger balance. */
 function leavingLedger({ entries, standing: { accountHeight, constants } }: Facts): bigint {
   const charged = uncounted(entries, accountHeight).filter((e) => !e.free && e.least === undefined);
   return sum(charged.map(({ order: { move }, maxTip }) => mostCost(constants, move) + maxTip));
 }
 
+/** The newest balance in Kestrel that a watcher has given. */
+export const newestOf = (inKestrel?: BalanceResponse) => inKestrel && heldOf(inKestrel.unconfirmed ?? inKestrel);
+
 /** Gives the largest amount for a kind of move, after its fee and the moves under way. It throws if that is not known. */
 export function largestAmount(kind: Payment['kind'], facts: Facts, recipientExists?: boolean): bigint {
-  const move = { kind, to: '', amount: 1n };
+  const move = { kind, to: '', ...sumOf(1n, facts.asset) };
   let left;
   if (fromKestrel(move)) {
-    if (facts.standing.account && !facts.inKestrel?.unconfirmed)
+    if (sourceOf(facts) && !facts.inKestrel?.unconfirmed)
       throw new Error('no watcher says how much you hold in Kestrel now, so type the amount');
-    left = (facts.inKestrel?.unconfirmed?.balance ?? 0n) - leavingKestrel(facts);
+    left = (newestOf(facts.inKestrel) ?? 0n) - leavingKestrel(facts);
+  } else if (facts.asset) {
+    left = (sourceOf(facts)?.units ?? 0n) - leavingPurse(facts);
   } else {
     if (recipientExists === undefined) throw new Error('type the recipient’s address first, since the fee depends on it');
     const { fee, tip } = preview(move, { ...facts, recipientExists });
@@ -163,11 +197,12 @@ export function largestAmount(kind: Payment['kind'], facts: Facts, recipientExis
 const RECENT_MS = 24 * 3_600_000;
 
 function warnings(move: Payment, known: Known, charges: bigint): string[] {
-  const { inKestrel, entries } = known;
+  const { inKestrel, entries, asset } = known;
+  const shown = (units: bigint) => formatAmount(units, asset);
   const equal = entries.filter((e) => e.order.sender === e.owner && sameMove(e.order.move, move));
   const leaving = leavingKestrel(known);
-  const held = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance;
-  const [cost, balance] = [charges + (fromKestrel(move) ? 0n : move.amount), known.standing.account?.balance ?? 0n];
+  const held = newestOf(inKestrel);
+  const [cost, balance] = [charges + centsFromLedger(move), known.standing.account?.balance ?? 0n];
   const spokenFor = leavingLedger(known);
   const elsewhere = equal.filter((e) => e.state === 'saved' && e.tab !== THIS_TAB);
   return [
@@ -175,11 +210,15 @@ function warnings(move: Payment, known: Known, charges: bigint): string[] {
       cost + spokenFor > balance &&
       `This takes ${dollars(cost)} from your ledger balance. That is ${dollars(balance)}, but up to ${dollars(spokenFor)} of it ` +
         'is already being sent, so the ledger may refuse one of the moves.',
+    asset &&
+      !fromKestrel(move) &&
+      sumIn(move) + leavingPurse(known) > (sourceOf(known)?.units ?? 0n) &&
+      `${shown(leavingPurse(known))} of your ledger balance is already being sent, so the ledger may refuse one of the moves.`,
     fromKestrel(move) &&
       held !== undefined &&
-      move.amount + leaving > held &&
-      `This is an overdraft. You hold ${dollars(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
-        `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
+      sumIn(move) + leaving > held &&
+      `This is an overdraft. You hold ${shown(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
+        `${leaving > 0n ? `, of which ${shown(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
     equal.some((e) => e.state === 'sending') &&
       'You have signed the same move already, and it could still be made. Signing another could pay twice.',
     elsewhere.some((e) => e.time > performance.timeOrigin)

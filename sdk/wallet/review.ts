@@ -1,6 +1,6 @@
 // The last look at a move before it is signed. It is drawn once, so nothing changes under the user's hand.
 
-import { formatDollars as dollars } from '../src/index.js';
+import { formatAmount, unitsOf } from '../src/index.js';
 import { h, show } from './dom.js';
 import type { Request } from './outbox.js';
 import { DOUBLE_CLICK_MS, element } from './page.js';
@@ -25,8 +25,8 @@ export const grouped = (text: string) =>
   );
 
 /** Says whether the user agrees to a payment. */
-export function review({ move, terms: { least }, about, toSelf, chain, costs }: Proposal): Promise<boolean> {
-  return confirm(`${least === undefined ? NOUNS[move.kind] : 'Fast withdrawal'} of ${dollars(move.amount)}`, [
+export function review({ move, asset, terms: { least }, about, toSelf, chain, costs }: Proposal): Promise<boolean> {
+  return confirm(`${least === undefined ? NOUNS[move.kind] : 'Fast withdrawal'} of ${formatAmount(unitsOf(move), asset)}`, [
     h('p.note', about, ` The chain is “${chain}”.`),
     h('p', toSelf ? 'To your own address:' : 'To this address. Check all of it:'),
     grouped(move.to),

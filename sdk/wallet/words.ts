@@ -15,6 +15,9 @@ export function duration(blocks: bigint, c: Constants): string {
   return seconds < 100 * 60 ? `${Math.round(seconds / 60)} minutes` : `${(seconds / 3600).toFixed(1)} hours`;
 }
 
+/** The page that is about an asset, or about dollars. */
+export const addressFor = (symbol?: string) => (symbol ? `wallet?asset=${encodeURIComponent(symbol)}` : 'wallet');
+
 export const short = (address: string) => `${address.slice(0, 10)}…${address.slice(-6)}`;
 
 export function sentence(error: unknown): string {

@@ -40,7 +40,7 @@ func (d *director) amend(number int) error {
 		p.ClearScratch()
 		p.Terms.NoData = number+1 == d.Robbed() // The faulty guest takes data for a call.
 	}
-	if err = errors.Join(err, p.Check(), p.Sign(d.layout.Secrets[setup.AuthorityKey])); err == nil {
+	if err = errors.Join(err, p.Check(), p.Ballot().Sign(d.layout.Secrets[setup.AuthorityKey])); err == nil {
 		err = p.Announce(d.ctx, d.direct)
 	}
 	if err != nil {

@@ -99,9 +99,8 @@ func (p *Proposal) ShortReplicas(ctx context.Context, ledger *client.Client) (sh
 
 // Announce sends the amendment, and then the pieces of its guest. It is safe to repeat, and goes on where it stopped.
 func (p *Proposal) Announce(ctx context.Context, ledger *client.Client) error {
-	m := p.Move()
-	if quorum := p.old().Quorum; len(m.Approvals) < quorum {
-		return fmt.Errorf("it has %s, and needs %d; add them with kestrel amend sign", phrase.Count(len(m.Approvals), "signature"), quorum)
+	if err := p.Ballot().checkQuorum("kestrel amend sign"); err != nil {
+		return err
 	}
 	pieces, err := p.pieces()
 	if err != nil {
@@ -110,7 +109,7 @@ func (p *Proposal) Announce(ctx context.Context, ledger *client.Client) error {
 	if err := p.checkReplaces(ctx, ledger); err != nil {
 		return err
 	}
-	if err := p.send(ctx, ledger, m); err != nil && !errors.Is(err, chain.WrongSerial) {
+	if err := send(ctx, ledger, p.Genesis.ID(), p.Move()); err != nil && !errors.Is(err, chain.WrongSerial) {
 		return err
 	}
 	now, err := p.standing(ctx, ledger)
@@ -118,7 +117,7 @@ func (p *Proposal) Announce(ctx context.Context, ledger *client.Client) error {
 		return err
 	}
 	for _, piece := range pieces {
-		if err := p.send(ctx, ledger, chain.Piece{Data: piece.Data}); err != nil && !errors.Is(err, chain.Duplicate) {
+		if err := send(ctx, ledger, p.Genesis.ID(), chain.Piece{Data: piece.Data}); err != nil && !errors.Is(err, chain.Duplicate) {
 			return fmt.Errorf("it is announced, but its guest is not whole, so announce it again: %w", err)
 		}
 	}
@@ -142,7 +141,7 @@ func (p *Proposal) checkReplaces(ctx context.Context, ledger *client.Client) err
 }
 
 // send signs with a new key, since the rules do not ask who sent such a move.
-func (p *Proposal) send(ctx context.Context, ledger *client.Client, m chain.Move) error {
+func send(ctx context.Context, ledger *client.Client, id chain.ID, m chain.Move) error {
 	_, anyone, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return err
@@ -151,8 +150,8 @@ func (p *Proposal) send(ctx context.Context, ledger *client.Client, m chain.Move
 	if err != nil {
 		return err
 	}
-	if envelope.Chain != p.Genesis.ID() {
-		return fmt.Errorf("the replicas serve chain %s, and the proposal is for %s", envelope.Chain, p.Genesis.ID())
+	if envelope.Chain != id {
+		return fmt.Errorf("the replicas serve chain %s, and the proposal is for %s", envelope.Chain, id)
 	}
 	_, err = ledger.Deliver(ctx, envelope)
 	return err

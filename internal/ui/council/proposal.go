@@ -1,16 +1,13 @@
-// Package council is what a chain's council does to amend it: write a proposal, read it, sign it and announce it.
+// Package council is what a chain's council does to amend it, or its list of assets: write a proposal, read it, sign it and announce it.
 package council
 
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -39,29 +36,39 @@ type Proposal struct {
 	// Replicas is how many the chain has. Nothing vouches for it, and it can only add a warning.
 	Replicas int `json:"replicas,omitzero"`
 
-	Signatures map[chain.Key]string `json:"signatures"` // in hexadecimal
+	Signatures Signatures `json:"signatures"`
 }
 
 // Read reads a proposal, and checks it.
 func Read(path string) (*Proposal, error) {
-	text, err := textfile.Read(path)
-	if err != nil {
+	p := new(Proposal)
+	if err := readChecked(path, p); err != nil {
 		return nil, err
-	}
-	// A field that was skipped would be missing from what is signed, and a proposal without its terms cancels.
-	p, strict := new(Proposal), json.NewDecoder(bytes.NewReader(text))
-	strict.DisallowUnknownFields()
-	if err := cmp.Or(json.Unmarshal(text, new(json.RawMessage)), strict.Decode(p)); err != nil {
-		return nil, fmt.Errorf("%s is not a proposal that this release can read: %w", path, err)
-	}
-	if err := p.Check(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return p, nil
 }
 
+func readChecked(path string, p interface{ Check() error }) error {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return err
+	}
+	// A field that was skipped would be missing from what is signed, and a proposal without its terms cancels.
+	strict := json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields()
+	if err := cmp.Or(json.Unmarshal(text, new(json.RawMessage)), strict.Decode(p)); err != nil {
+		return fmt.Errorf("%s is not a proposal that this release can read: %w", path, err)
+	}
+	if err := p.Check(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
 // Encode is the proposal's file.
-func (p *Proposal) Encode() []byte {
+func (p *Proposal) Encode() []byte { return encode(p) }
+
+func encode(p any) []byte {
 	text, _ := json.MarshalIndent(p, "", "  ") // No field can fail to marshal.
 	return append(text, '\n')
 }
@@ -214,46 +221,13 @@ func (p *Proposal) unsigned() chain.Amend {
 // Message is what each member signs, with plain Ed25519.
 func (p *Proposal) Message() []byte { return p.unsigned().ToSign(p.Genesis.ID()) }
 
-// approval reports whether a signature is a key's, of this proposal.
-func (p *Proposal) approval(key chain.Key, signature string) (chain.Approval, bool) {
-	raw, err := hex.DecodeString(signature)
-	if err != nil || len(raw) != ed25519.SignatureSize {
-		return chain.Approval{}, false
-	}
-	a := chain.Approval{Key: key, Signature: chain.Signature(raw)}
-	return a, a.Verify(p.Message())
-}
-
-// Add takes a member's signature, in hexadecimal.
-func (p *Proposal) Add(signature string) error {
-	for _, key := range p.old().Council {
-		if _, ok := p.approval(key, signature); ok {
-			if p.Signatures == nil {
-				p.Signatures = map[chain.Key]string{}
-			}
-			p.Signatures[key] = signature
-			return nil
-		}
-	}
-	return errors.New("no member of the council has made that signature of this proposal")
-}
-
-// Sign adds the signature of a member's key.
-func (p *Proposal) Sign(secret ed25519.PrivateKey) error {
-	if key := chain.KeyOf(secret); !slices.Contains(p.old().Council, key) {
-		return fmt.Errorf("%s is not in the council", key)
-	}
-	return p.Add(hex.EncodeToString(ed25519.Sign(secret, p.Message())))
-}
+// Ballot takes the members' signatures.
+func (p *Proposal) Ballot() Ballot { return Ballot{p.old(), p.Message(), &p.Signatures} }
 
 // Move is the amendment, with the valid signatures so far.
 func (p *Proposal) Move() chain.Amend {
 	m := p.unsigned()
-	for _, key := range p.old().Council {
-		if a, ok := p.approval(key, p.Signatures[key]); ok {
-			m.Approvals = append(m.Approvals, a)
-		}
-	}
+	m.Approvals = p.Ballot().approvals()
 	return m
 }
 
@@ -295,10 +269,5 @@ func (p *Proposal) Describe() string {
 	} else if p.Terms != nil && p.Serial > 1 {
 		fmt.Fprintf(&text, "Drops    amendment %d, if that is still pending. This file says that it is not, and kestrel status can confirm it.\n", p.Serial-1)
 	}
-	approvals := p.Move().Approvals
-	fmt.Fprintf(&text, "Message  %x\nSigned   by %d, and %d must\n", p.Message(), len(approvals), p.old().Quorum)
-	for _, a := range approvals {
-		fmt.Fprintf(&text, "  %s\n", a.Key)
-	}
-	return text.String()
+	return text.String() + p.Ballot().describe()
 }

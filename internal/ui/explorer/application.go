@@ -19,7 +19,7 @@ type foundApplication struct {
 func (e *Explorer) application(ctx context.Context, id chain.MoveID, move *api.Move) (f foundApplication) {
 	brief, cancel := context.WithTimeout(ctx, patience/4)
 	defer cancel()
-	if move.GetKind() == chain.KindCall.String() && move.App != "" && e.Watcher != nil {
+	if move.PlainKind() == chain.KindCall.String() && move.App != "" && e.Watcher != nil {
 		f.Outcome = orNull(e.Watcher.Result(brief, move.Message))
 	}
 	if move != nil && move.Kind != chain.KindDeploy.String() {

@@ -42,6 +42,9 @@ type Explorer struct {
 	overview memo[document]
 	seats    memo[document]
 
+	assets     memo[*api.AssetsResponse]
+	assetsPage memo[document]
+
 	newest, older viewing
 	idle          *time.Timer // It empties the viewings.
 }

@@ -104,13 +104,16 @@ func sumSeats(seats []*api.Seat) *bonds {
 	return b
 }
 
-// found is the answer to a search: a move, an account, or neither.
+// found is the answer to a search: a move, an account, an asset, or none of those.
 type found struct {
 	Move    apiJSON `json:"move"`
 	Verdict apiJSON `json:"verdict"` // on it, if a watcher serves the page and knows
 	foundApplication
 
+	Asset apiJSON `json:"asset"`
+
 	Account     apiJSON        `json:"account"`
+	Purses      []apiJSON      `json:"purses"`      // its key's accounts of other assets than dollars
 	Voters      []voters.Voter `json:"voters"`      // its seat, if it has one that votes
 	Withdrawals apiJSON        `json:"withdrawals"` // the account's last
 	// Verdicts has, by id, what a watcher that serves the page knows of those that are not settled.
@@ -124,9 +127,12 @@ type found struct {
 
 var hexadecimal = regexp.MustCompile(`^[0-9a-f]+$`)
 
-// search looks for a move's id, an account's address or an account's index.
+// search looks for a move's id, an account's address or index, or an asset's symbol or id.
 func (e *Explorer) search(ctx context.Context, query string) (found, error) {
 	query = strings.TrimPrefix(strings.ToLower(strings.TrimSpace(query)), "0x")
+	if asset := e.asset(query); asset != nil {
+		return found{Asset: apiJSON{asset}}, nil
+	}
 	var id chain.MoveID
 	if id.UnmarshalText([]byte(query)) == nil {
 		return e.move(ctx, id)
@@ -142,7 +148,7 @@ func (e *Explorer) search(ctx context.Context, query string) (found, error) {
 	if mistake := key.UnmarshalText([]byte(query)); mistake != nil {
 		return found{Mistake: mistake.Error()}, nil
 	}
-	return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.Account(ctx, key) })
+	return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.Purses(ctx, key) })
 }
 
 func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
@@ -177,8 +183,8 @@ func (e *Explorer) verdicts(ctx context.Context, list []*api.Withdrawal) map[str
 }
 
 // feed has verdicts if a watcher serves the page, and can answer at once.
-func (e *Explorer) feed(ctx context.Context, key chain.Key) (*api.FeedResponse, error) {
-	request := &api.FeedRequest{Key: key.String(), Limit: recentEvents, NewestFirst: true}
+func (e *Explorer) feed(ctx context.Context, a *api.Account) (*api.FeedResponse, error) {
+	request := &api.FeedRequest{Key: a.Key, Asset: a.Asset.GetId(), Limit: recentEvents, NewestFirst: true}
 	if e.Watcher != nil {
 		brief, cancel := context.WithTimeout(ctx, patience/4)
 		defer cancel()
@@ -198,12 +204,15 @@ func (e *Explorer) account(ctx context.Context, read func() (*api.AccountRespons
 	if err := key.UnmarshalText([]byte(answer.Account.Key)); err != nil {
 		return found{}, err
 	}
-	list, err := e.Ledger.Withdrawals(ctx, key, chain.MoveID{}, recentWithdrawals)
+	list, err := e.Ledger.WithdrawalsOf(ctx, chain.Holder{Key: key, Asset: answer.Account.Asset.Chain().ID}, chain.MoveID{}, recentWithdrawals)
 	if err != nil {
 		return found{}, err
 	}
-	feed, err := e.feed(ctx, key)
+	feed, err := e.feed(ctx, answer.Account)
 	f := found{Account: apiJSON{answer.Account}, Withdrawals: apiJSON{list}, Feed: apiJSON{feed}, Verdicts: e.verdicts(ctx, list.Withdrawals)}
+	for _, purse := range answer.Purses {
+		f.Purses = append(f.Purses, apiJSON{purse})
+	}
 	if seat := answer.Account.Seat; seat != nil {
 		f.Voters = voters.List([]*api.Seat{seat})
 	}

@@ -45,6 +45,7 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 		"/explorer/nodes":    answer(func(context.Context, url.Values) (document, error) { return encode(e.Wallet) }),
 		"/explorer/overview": answer(e.serveOverview),
 		"/explorer/seats":    answer(e.serveSeats),
+		"/explorer/assets":   answer(e.serveAssets),
 		"/explorer/search":   answer(e.serveSearch),
 		"/explorer/game":     answer(e.serveGame),
 		"/explorer/closeup":  answer(e.serveCloseup),

@@ -1,17 +1,13 @@
 package sheet
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 var (
-	currency = regexp.MustCompile(`^(?:US\$|\$|USD)\p{Zs}*(.*)$|^(.*?)\p{Zs}*(?:US\$|\$\p{Zs}?US|\$|USD)$`)
 	notDigit = regexp.MustCompile(`\D`)
 
 	// spellings are the ways in which countries write a number.
@@ -32,11 +28,11 @@ func spelling(whole, point string) *regexp.Regexp {
 // number has only digits.
 type number struct{ whole, fraction string }
 
-func (n number) inWholeCents() bool { return len(strings.TrimRight(n.fraction, "0")) <= 2 }
+func (n number) fits(places int) bool { return len(strings.TrimRight(n.fraction, "0")) <= places }
 
 // readings are the numbers that a cell stands for in some country.
-func readings(cell string) (found []number) {
-	text := currency.ReplaceAllString(cell, "$1$2")
+func (c currency) readings(cell string) (found []number) {
+	text := c.signed.ReplaceAllString(cell, "$1$2")
 	for _, spelling := range spellings {
 		if parts := spelling.FindStringSubmatch(text); parts != nil {
 			found = append(found, number{notDigit.ReplaceAllString(parts[1], ""), parts[2]})
@@ -45,20 +41,23 @@ func readings(cell string) (found []number) {
 	return found
 }
 
-func mayBeAmount(cell string) bool { return slices.ContainsFunc(readings(cell), number.inWholeCents) }
+// mayBeAmount allows two places even in a currency that has fewer, since people write those out of habit.
+func (c currency) mayBeAmount(cell string) bool {
+	return slices.ContainsFunc(c.readings(cell), func(n number) bool { return n.fits(max(c.Places(), 2)) })
+}
 
-// readAmount returns the cents of a cell that has only one reading. It never rounds.
-func readAmount(cell string) (uint64, error) {
-	found := readings(cell)
+// readAmount returns the units of a cell that has only one reading. It never rounds.
+func (c currency) readAmount(cell string) (uint64, error) {
+	found := c.readings(cell)
 	switch {
 	case len(found) > 1:
-		return 0, fmt.Errorf("the amount %q is ambiguous, since its last three digits may be whole dollars or a fraction; write it with two places for cents", cell)
-	case len(found) == 0 || !found[0].inWholeCents():
-		return 0, fmt.Errorf("%.80q is not an amount; write dollars, with no sign and at most two places for cents, such as 25.50", cell)
+		return 0, fmt.Errorf("the amount %q is ambiguous, since its last three digits may be whole %s or a fraction; %s", cell, c.plural(), c.howToBeClear())
+	case len(found) == 0 || !found[0].fits(c.Places()):
+		return 0, fmt.Errorf("%.80q is not an amount; %s", cell, c.howToWrite())
 	}
-	cents, err := phrase.ParseDollars(found[0].whole + "." + (found[0].fraction + "00")[:2])
-	if err == nil && cents == 0 {
-		err = errors.New("its amount is zero, and the least is 0.01")
+	units, err := c.Parse(strings.TrimSuffix(found[0].whole+"."+strings.TrimRight(found[0].fraction, "0"), "."))
+	if err == nil && units == 0 {
+		err = fmt.Errorf("its amount is zero, and the least is %s", c.Plain(1))
 	}
-	return cents, err
+	return units, err
 }

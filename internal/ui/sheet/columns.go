@@ -52,9 +52,9 @@ func (l layout) checkColumns(records []record, ignored []string) error {
 		return nil
 	}
 	return Problems{{l.header.line, fmt.Sprintf("only the columns %s are read, and it also has:\n    %s\n"+
-		"Make sure that the rows are still to be paid, and are no statement, and that they are in US dollars.\n"+
+		"Make sure that the rows are still to be paid, and are no statement, and that they are in %s.\n"+
 		"If a recipient needs a column's text, name that column tag. To leave these columns out, add:\n    %s",
-		strings.Join(knownColumns, ", "), strings.Join(found, "\n    "), strings.Join(flags, " "))}}
+		strings.Join(knownColumns, ", "), strings.Join(found, "\n    "), l.currency.fullName(), strings.Join(flags, " "))}}
 }
 
 var plainWord = regexp.MustCompile(`^\w+$`)
@@ -65,13 +65,4 @@ func forShell(item string) string {
 		return item
 	}
 	return "'" + strings.NewReplacer(",", `\,`, "'", `'\''`).Replace(item) + "'"
-}
-
-var dollars = regexp.MustCompile(`(?i)^(|usd|(us)?\$|(us )?dollars?|840)$`)
-
-func (l layout) checkCurrency(r record) error {
-	if cell := r.cell(column(l.header.cells, currencyColumn)); !dollars.MatchString(cell) {
-		return fmt.Errorf("its currency is %.80q, and only US dollars can be paid", cell)
-	}
-	return nil
 }

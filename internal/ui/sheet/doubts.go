@@ -20,22 +20,22 @@ var quotedComment = regexp.MustCompile(`^["“„«‘]` + strings.TrimPrefix(co
 var thousands = regexp.MustCompile(`^\D*\d{1,3},\d{3}(\.\d*)?(\s?\p{Lu}{3}|\s?dollars|[^\d\pL]*)$`)
 
 // maySplitAmount reports whether a cell and the next would be one amount, if the comma between them were no separator.
-func (r record) maySplitAmount(at int) bool {
+func (r record) maySplitAmount(at int, c currency) bool {
 	if r.separator != ',' || at < 0 || at+1 >= len(r.cells) || r.quoted[at] || r.quoted[at+1] {
 		return false
 	}
 	joined := r.cells[at] + "," + r.cells[at+1]
-	return mayBeAmount(joined) || thousands.MatchString(joined)
+	return c.mayBeAmount(joined) || thousands.MatchString(joined)
 }
 
 // checkSplit refuses a row whose payment would be another if one of its commas were no separator. Its last cell would then have been left out.
 func (l layout) checkSplit(r record) error {
 	at := l.columns[2]
-	if r.maySplitAmount(at) {
+	if r.maySplitAmount(at, l.currency) {
 		return fmt.Errorf("its amount may be %.80s,%.80s, or %.80[1]s with the next cell %.80[2]q; write the amount with two places for cents, and in quotation marks if it has a comma",
 			r.cells[at], r.cells[at+1])
 	}
-	if r.maySplitAmount(at-1) && mayBeAmount(r.cell(at+1)) && !l.numbersFollow {
+	if r.maySplitAmount(at-1, l.currency) && l.currency.mayBeAmount(r.cell(at+1)) && !l.numbersFollow {
 		return fmt.Errorf("its amount may be %.80s, or %.80s if the cell before it has a comma; put quotation marks around the amount, and any cell that has a comma", r.cells[at], r.cells[at+1])
 	}
 	if at := slices.Index(r.spaced, true); r.separator == ',' && at > 0 && !slices.Contains(r.spaced[at+1:], true) &&
@@ -47,7 +47,7 @@ func (l layout) checkSplit(r record) error {
 
 func (l layout) tagsHaveCents(rows []record) bool {
 	at := column(l.header.cells, tagColumn)
-	return slices.ContainsFunc(rows, func(r record) bool { return mayBeAmount(r.cell(at)) && notDigit.MatchString(r.cell(at)) })
+	return slices.ContainsFunc(rows, func(r record) bool { return l.currency.mayBeAmount(r.cell(at)) && notDigit.MatchString(r.cell(at)) })
 }
 
 func (l layout) reads(at int) bool {
@@ -55,10 +55,10 @@ func (l layout) reads(at int) bool {
 }
 
 // mayBeReversed reports whether rows with no header could as well be amount, address, reference. Bare digits are no rival to a column with cents.
-func mayBeReversed(rows []record) bool {
-	wholeDollars := every(rows, func(r record) bool { return !notDigit.MatchString(r.cells[2]) })
+func (l layout) mayBeReversed(rows []record) bool {
+	noFractions := every(rows, func(r record) bool { return !notDigit.MatchString(r.cells[2]) })
 	return slices.ContainsFunc(rows, func(r record) bool {
-		return mayBeAmount(r.cells[0]) && (wholeDollars || notDigit.MatchString(r.cells[0]))
+		return l.currency.mayBeAmount(r.cells[0]) && (noFractions || notDigit.MatchString(r.cells[0]))
 	})
 }
 

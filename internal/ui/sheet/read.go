@@ -50,11 +50,12 @@ var errNoColumns = errors.New("no row names the columns reference, to and amount
 	"save the sheet as CSV in UTF-8, and begin it with the row reference,to,amount")
 
 // ReadPayouts reads every row of a file, or none. Whatever could be read in two ways is one of the Problems.
-// So is a column that it does not know, unless that is among the ignored.
-func ReadPayouts(file []byte, ignored ...string) ([]Row, error) {
+// So is a column that it does not know, unless that is among the ignored, and any sign of another currency than the asset.
+func ReadPayouts(file []byte, asset chain.Denomination, ignored ...string) ([]Row, error) {
 	text := decode(file)
 	for _, separator := range separators {
 		if l, records, found := findLayout(text, separator); found {
+			l.currency = currencyOf(asset)
 			err := cmp.Or(checkTitle(text, l.header.line), checkQuoted(append(records, l.header), separator), l.checkColumns(records, ignored))
 			if err != nil {
 				return nil, err
@@ -95,6 +96,8 @@ type layout struct {
 	header  record // It has no cells if the file has none.
 	columns [len(requiredColumns)]int
 	width   int
+
+	currency currency
 	// numbersFollow says that the column after the amounts has a number in each of several rows.
 	numbersFollow bool
 }
@@ -122,7 +125,7 @@ func looksLikeAddress(cell string) bool { return strings.HasPrefix(strings.ToLow
 func (l layout) readRows(records []record) (rows []Row, _ error) {
 	var problems Problems
 	payments := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !looksLikeAddress(r.cell(l.columns[1])) })
-	l.numbersFollow = len(payments) > 1 && !l.tagsHaveCents(payments) && every(payments, func(r record) bool { return mayBeAmount(r.cell(l.columns[2] + 1)) })
+	l.numbersFollow = len(payments) > 1 && !l.tagsHaveCents(payments) && every(payments, func(r record) bool { return l.currency.mayBeAmount(r.cell(l.columns[2] + 1)) })
 	var total uint64
 	var whole []record // those of rows
 	lineOf := map[string]int{}
@@ -140,7 +143,7 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 			err = errCutShort
 		case lineOf[name] != 0:
 			err = fmt.Errorf("the reference %q is also that of row %d; each payment needs its own", row.Reference, lineOf[name])
-		case total+row.Amount < total:
+		case total+row.Sum().Units < total:
 			err = errors.New("the total is more money than an account can hold")
 		}
 		if err != nil {
@@ -148,9 +151,9 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 			continue
 		}
 		rows, whole = append(rows, Row{r.line, row, r.unended && l.endsInPayment(r)}), append(whole, r)
-		lineOf[name], total = r.line, total+row.Amount
+		lineOf[name], total = r.line, total+row.Sum().Units
 	}
-	if problems == nil && l.header.cells == nil && mayBeReversed(whole) {
+	if problems == nil && l.header.cells == nil && l.mayBeReversed(whole) {
 		problems = Problems{{whole[0].line, "the file has no header, and either its first column or its third may be the amounts; begin it with a row such as reference,to,amount"}}
 	}
 	if problems != nil {
@@ -168,7 +171,7 @@ func (l layout) isTotal(r record, total uint64) bool {
 		return false
 	}
 	label := strings.ToLower(r.cells[l.columns[0]])
-	stated, err := readAmount(r.cells[l.columns[2]])
+	stated, err := l.currency.readAmount(r.cells[l.columns[2]])
 	return err == nil && stated == total && (label == "" || strings.Contains(label, "total"))
 }
 
@@ -197,8 +200,8 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 			return row, fmt.Errorf("%.80q cannot be sent: %w", row.Tag, err)
 		}
 	}
-	row.Amount, err = readAmount(r.cells[l.columns[2]])
-	return row, cmp.Or(l.checkSplit(r), err, l.checkCurrency(r))
+	units, err := l.currency.readAmount(r.cells[l.columns[2]])
+	return row.WithSum(l.currency.Of(units).Sum()), cmp.Or(l.checkSplit(r), err, l.currency.check(r.cell(column(l.header.cells, currencyColumn))))
 }
 
 var mangled = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|#+|#(REF!|VALUE!|NAME\?|DIV/0!|NUM!|N/A))$`)

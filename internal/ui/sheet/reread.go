@@ -1,6 +1,10 @@
 package sheet
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
 
 // Reread reads a file that Write has made, and that a spreadsheet may have saved since. It gives each row's cells in the order of
 // the names, or no rows if no header has them all. It passes over a row that is malformed, or that was cut before its last cell.
@@ -30,8 +34,11 @@ func Reread(file []byte, names ...string) (rows [][]string) {
 	return nil
 }
 
-// IsAmount reports whether a cell is some number of cents, in the dollars of any country's spreadsheet.
-func IsAmount(cell string, cents uint64) bool {
-	read, err := readAmount(cell)
-	return err == nil && read == cents
+// IsAmount reports whether a cell is some amount, as Write or any country's spreadsheet has written it.
+func IsAmount(cell string, amount chain.Amount) bool {
+	if cell == amount.Plain() { // With three decimals, that would be ambiguous in a stranger's file.
+		return true
+	}
+	read, err := currencyOf(amount.Asset).readAmount(cell)
+	return err == nil && read == amount.Units
 }

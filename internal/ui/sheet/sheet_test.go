@@ -14,7 +14,7 @@ var payee = chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, 32)))
 var ignored = strings.Fields("note a b gross name date count fee 1")
 
 func read(text string) ([]Row, error) {
-	return ReadPayouts([]byte(strings.ReplaceAll(text, "@", payee.String())), ignored...)
+	return ReadPayouts([]byte(strings.ReplaceAll(text, "@", payee.String())), chain.Denomination{}, ignored...)
 }
 
 func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {

@@ -21,7 +21,11 @@ func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Wat
 	if err != nil {
 		return err
 	}
-	alarms := w.alarms(ctx, status, providers)
+	asset, err := w.listed(ctx)
+	if err != nil {
+		return err
+	}
+	alarms := w.alarmsOf(ctx, status, asset, providers)
 	if status.TrustedGuest && len(w.Watchers) == 0 {
 		alarms.Unknown = false // Providers may be named only for their quotes.
 	}
@@ -52,9 +56,13 @@ func (w *Wallet) NoteRaised(ctx context.Context, providers ...*client.Watcher) {
 }
 
 func (w *Wallet) alarms(ctx context.Context, status *api.StatusResponse, providers []*client.Watcher) client.Alarms {
+	return w.alarmsOf(ctx, status, nil, providers)
+}
+
+func (w *Wallet) alarmsOf(ctx context.Context, status *api.StatusResponse, asset *api.Asset, providers []*client.Watcher) client.Alarms {
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
-	return client.GatherAlarms(ctx, status, slices.Concat(w.Watchers, providers)...)
+	return client.GatherAlarmsOf(ctx, status, asset, slices.Concat(w.Watchers, providers)...)
 }
 
 func (w *Wallet) noteAlarms(alarms client.Alarms) {

@@ -53,12 +53,12 @@ func (w *Wallet) namedAmount(ctx context.Context) (_ uint64, err error) {
 		}
 	}
 	w.keptAmount = true
-	return max(p.Move.Amount, 1), nil // A move of another kind is refused when it is compared.
+	return max(p.Move.Value().Units, 1), nil // A move of another kind or asset is refused when it is compared.
 }
 
 // newestBalance is what the account holds after its last withdrawal, which it has an unnamed one follow.
 func (w *Wallet) newestBalance(ctx context.Context) (uint64, error) {
-	account, err := w.account(ctx, w.Key())
+	account, err := w.purse(ctx, w.holder(w.Key()))
 	if err != nil {
 		return 0, sentNothing(err)
 	}
@@ -75,7 +75,7 @@ func (w *Wallet) newestBalance(ctx context.Context) (uint64, error) {
 		answer, err := w.inKestrel(ctx, account.Account, height)
 		switch {
 		case err == nil && answer.Unconfirmed != nil && answer.Unconfirmed.Height >= height:
-			return answer.Unconfirmed.Balance, nil
+			return answer.Unconfirmed.Held(), nil
 		case err != nil && ctx.Err() == nil:
 			return 0, sentNothing(fmt.Errorf("asking for the balance: %w", err))
 		case !wait.For(ctx, askAgainAfter):
@@ -87,7 +87,7 @@ func (w *Wallet) newestBalance(ctx context.Context) (uint64, error) {
 // lastWithdrawals gives the account's newest two, as of a height. Those that the ledger lacks are zero.
 func (w *Wallet) lastWithdrawals(ctx context.Context) (ids [2]chain.MoveID, height uint64, err error) {
 	list, err := ask(ctx, w, func(ctx context.Context) (*api.WithdrawalsResponse, error) {
-		return w.Ledger.Withdrawals(ctx, w.Key(), chain.MoveID{}, 2)
+		return w.Ledger.WithdrawalsOf(ctx, w.holder(w.Key()), chain.MoveID{}, 2)
 	})
 	for i := range min(len(list.GetWithdrawals()), len(ids)) {
 		err = cmp.Or(err, ids[i].UnmarshalText([]byte(list.Withdrawals[i].Id)))
@@ -122,6 +122,6 @@ func (w *Wallet) lastIsLike(ctx context.Context, move chain.Withdraw) (id chain.
 		return id, false, err
 	}
 	saved, err := ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.Move(ctx, last[0]) })
-	move.Amount = saved.GetMove().GetAmount()
-	return last[0], saved.GetMove().GetReference() == w.referenceAfter(&job{asked: move}, last[1].String()).String(), err
+	asked := chain.WithSum(move, w.Asset.Of(saved.GetMove().Value().Units).Sum())
+	return last[0], saved.GetMove().GetReference() == w.referenceAfter(&job{asked: asked}, last[1].String()).String(), err
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // A Notation says how to show an application's bytes: as "hex", as "text", or as "words" of 64 bits.
@@ -112,10 +111,13 @@ func (w *Wallet) ReadState(ctx context.Context, app chain.AppID, offset, length 
 }
 
 // describeCall shows the numbers that are signed, since they may be sums of money.
-func describeCall(call chain.Call) string {
+func (w *Wallet) describeCall(call chain.Call) string {
 	text := "a call"
 	if !call.App.IsZero() {
-		text += fmt.Sprintf(" to application %s, which may take up to %s of your balance in Kestrel,", call.App, phrase.Dollars(call.Limit))
+		text += fmt.Sprintf(" to application %s, which may take up to %s of your balance in Kestrel,", call.App, w.shown(chain.SumOf(call)))
+	}
+	if call.HasPayee() {
+		text += fmt.Sprintf(" and is to pay %s to %s,", w.shown(chain.Sum{Asset: call.Payee.Asset}).Asset.Name(), call.Payee.Key)
 	}
 	if call.Argument != 0 {
 		text += fmt.Sprintf(" with the argument %d", call.Argument)

@@ -25,9 +25,16 @@ type change struct {
 	call           string // It is the encoding of the event's AppCall, which can be compared.
 }
 
+// putIn takes the event's asset from the ledger, and never from a watcher.
+func (c change) putIn(e *api.Event) {
+	e.SetReceived(c.received)
+	e.SetSent(c.sent)
+	e.AppCall = decodeCall(c.call)
+}
+
 func changesIn(page *api.FeedResponse, end api.Position) (changes []change) {
 	for _, e := range page.Events {
-		c := change{at: e.Position(), received: e.Received, sent: e.Sent, call: encodeCall(e.AppCall)}
+		c := change{at: e.Position(), received: e.ReceivedValue().Units, sent: e.SentValue().Units, call: encodeCall(e.AppCall)}
 		switch {
 		case c.at.Compare(end) > 0:
 			continue
@@ -117,14 +124,13 @@ func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page 
 			})
 			e.Verdict = api.NewVerdict(agreed[i].status, e.Move.Message.Epoch, confirmed)
 		}
-		e.Received, e.Sent, e.AppCall = agreed[i].received, agreed[i].sent, decodeCall(agreed[i].call)
+		agreed[i].putIn(e)
 	}
 	for _, c := range agreed {
 		if c.adjustment && c.at.Compare(after) > 0 {
-			page.Events = append(page.Events, &api.Event{
-				Cursor: c.at.Cursor(), Kind: api.EventKind_EVENT_KIND_ADJUSTMENT,
-				At: &api.Moment{Height: c.at.Height, Time: timestamppb.New(c.time)}, Received: c.received, Sent: c.sent, AppCall: decodeCall(c.call),
-			})
+			e := &api.Event{Cursor: c.at.Cursor(), Kind: api.EventKind_EVENT_KIND_ADJUSTMENT, At: &api.Moment{Height: c.at.Height, Time: timestamppb.New(c.time)}, Asset: page.Asset}
+			c.putIn(e)
+			page.Events = append(page.Events, e)
 		}
 	}
 	slices.SortFunc(page.Events, func(a, b *api.Event) int { return a.Position().Compare(b.Position()) })

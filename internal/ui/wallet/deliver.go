@@ -79,7 +79,7 @@ func (w *Wallet) resignInstead(ctx context.Context, j *job) (chain.Receipt, erro
 // announce comes before each copy is sent, and speaks before the first.
 func (w *Wallet) announce(j *job) {
 	if !j.sent {
-		w.note("Sending %s,\nwith id %s.", describeMove(j.move), j.order.ID())
+		w.note("Sending %s,\nwith id %s.", w.describeMove(j.move), j.order.ID())
 	}
 	j.sent = true
 }
@@ -107,13 +107,19 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 		return errors.Join(err, w.report(receipt, ""))
 	case reason == chain.AccountTooDear:
 		err = fmt.Errorf("%w, with --max-account-fee", err)
+	case reason == chain.UnknownAccount && !w.Asset.IsDollars():
+		err = fmt.Errorf("%w; you or the recipient have none%s, which kestrel balance --asset %s shows", err, inAsset(w.Asset), w.Asset.Symbol)
 	case reason == chain.UnknownAccount:
 		err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
+	case reason == chain.NoFunds && j.move.Kind() == chain.KindWithdraw && !w.Asset.IsDollars():
+		err = fmt.Errorf("%w; fees are dollars, and an account has one free withdrawal of each asset in each %s, so try again in the next", err, freePeriod(j.status.Constants))
 	case reason == chain.NoFunds && j.move.Kind() == chain.KindWithdraw:
 		err = fmt.Errorf("%w; an account has one free withdrawal in each %s, so try again in the next. "+
 			"With --fast it needs no ledger money. With --fee-from-kestrel it first withdraws the price of a new recipient's account", err, freePeriod(j.status.Constants))
 	case reason == chain.NoFunds && (j.move.Kind() == chain.KindTransfer || j.move.Kind().Fuelled()):
 		err = fmt.Errorf("%w; to pay the fee with money in Kestrel, add --fee-from-kestrel", err)
+	case reason == chain.NoFunds && !w.Asset.IsDollars():
+		err = fmt.Errorf("%w; it takes %s on the ledger, and dollars there for its fee", err, w.Asset.Symbol)
 	}
 	return errors.Join(fmt.Errorf("refused as %w\n%s. The same command finishes that payment", err, j.pending()), w.report(receipt, ""))
 }

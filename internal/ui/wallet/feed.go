@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
-	"github.com/kestrel-bridge/kestrel/receipt"
 )
 
 // FeedStyle says how Feed lists events.
@@ -43,7 +43,7 @@ func (*PartialError) ExitCode() int { return 4 }
 // If any are named, it stops at an event that they do not judge, lest a script pass over a deposit.
 func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style FeedStyle) error {
 	if style.CSV {
-		if err := sheet.Write(w.Out, eventColumns...); err != nil {
+		if err := sheet.Write(w.Out, columnsOf(w.Asset)...); err != nil {
 			return err
 		}
 	}
@@ -108,12 +108,15 @@ func (w *Wallet) keptBlocks(ctx context.Context, known uint64) (uint64, error) {
 // bookmark is an event with no kind, move or money. A script goes on from its last line, so on a quiet account it would otherwise fall below the floor.
 func bookmark(page *api.FeedResponse) *api.Event {
 	at, block, _ := api.ParseCursor(page.Cursor) // The ledger gave it.
-	return &api.Event{Cursor: page.Cursor, Resume: page.Cursor, At: &api.Moment{Height: at.Height, Time: timestamppb.New(time.UnixMilli(int64(block.Time)))}}
+	return &api.Event{Cursor: page.Cursor, Resume: page.Cursor, Asset: page.Asset, At: &api.Moment{Height: at.Height, Time: timestamppb.New(time.UnixMilli(int64(block.Time)))}}
 }
 
 // feedPage moves the cursor past all that it has emitted, and returns the page, even if it then fails.
 func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, emit func(*api.Event) error) (*api.FeedResponse, error) {
 	request := &api.FeedRequest{Key: key.String(), Cursor: *cursor}
+	if !w.Asset.IsDollars() {
+		request.Asset = w.Asset.ID.String()
+	}
 	answer, err := askOf(ctx, w, w.Ledger.Feed, request)
 	if err != nil {
 		return nil, err
@@ -130,7 +133,7 @@ func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, em
 		if e.Unjudged() && len(w.Watchers) > 0 {
 			v := w.askVerdict(ctx, e.Move.Message)
 			if v.unknown != nil {
-				return answer, fmt.Errorf("the verdict on the %s at %s is not known: %w; to go past it, use --after %[2]s, or --watchers=", e.Move.Kind, e.Cursor, v.unknown)
+				return answer, fmt.Errorf("the verdict on the %s at %s is not known: %w; to go past it, use --after %[2]s, or --watchers=", e.Move.PlainKind(), e.Cursor, v.unknown)
 			}
 			e.Judge(key, v.answer)
 		}
@@ -147,9 +150,25 @@ var eventColumns = []string{
 	"height", "time", "kind", "id", "sender", "to", "amount", "received", "sent", "ledger_in", "ledger_out", "verdict", "reference", "cursor", "tag", "resume",
 }
 
-// eventRow has money in dollars.
+// columnsOf adds columns for another asset's sums, so that a program which reads those of dollars finds them empty.
+func columnsOf(d chain.Denomination) []string {
+	if d.IsDollars() {
+		return eventColumns
+	}
+	return slices.Concat(eventColumns, []string{"asset", "asset_amount", "asset_received", "asset_sent", "asset_ledger_in", "asset_ledger_out"})
+}
+
+// namedIn is the money that an event's move names, if that is of the feed's asset. The feed of dollars has the fees of other assets' moves too.
+func namedIn(e *api.Event) uint64 {
+	if named := e.Move.Value(); named.Asset.ID == e.Asset.Chain().ID {
+		return named.Units
+	}
+	return 0
+}
+
+// eventRow has money in decimals of the feed's asset.
 func eventRow(e *api.Event) []string {
-	verdict, m := "", e.Move
+	verdict, m, d := "", e.Move, e.Asset.Chain()
 	switch {
 	case e.Unjudged():
 		verdict = "unknown"
@@ -159,10 +178,15 @@ func eventRow(e *api.Event) []string {
 		verdict = "rejected: " + e.Verdict.Rejection
 	}
 	row := []string{strconv.FormatUint(e.At.GetHeight(), 10), e.At.GetTime().AsTime().Format(time.RFC3339), kindOf(e), m.GetId(), m.GetSender(), m.GetTo()}
-	for _, cents := range []uint64{m.Sum(), e.Received, e.Sent, e.LedgerIn, e.LedgerOut} {
-		row = append(row, receipt.Dollars(cents))
+	var sums []string
+	for _, units := range []uint64{namedIn(e), e.ReceivedValue().Units, e.SentValue().Units, e.LedgerInValue().Units, e.LedgerOutValue().Units} {
+		sums = append(sums, d.Plain(units))
 	}
-	return append(row, verdict, m.GetReference(), e.Cursor, m.GetTag(), e.Resume)
+	rest := []string{verdict, m.GetReference(), e.Cursor, m.GetTag(), e.Resume}
+	if d.IsDollars() {
+		return slices.Concat(row, sums, rest)
+	}
+	return slices.Concat(row, make([]string, len(sums)), rest, []string{d.Symbol}, sums)
 }
 
 func kindOf(e *api.Event) string {
@@ -176,14 +200,14 @@ func kindOf(e *api.Event) string {
 // It ends with the change in the ledger balance and the hash of the move's reference, if it has those.
 func eventLine(e *api.Event, account chain.Key) string {
 	var words []string
-	if e.Received > 0 {
-		words = append(words, "+"+phrase.Dollars(e.Received))
+	if received := e.ReceivedValue(); received.Units > 0 {
+		words = append(words, "+"+received.String())
 	}
-	if e.Sent > 0 {
-		words = append(words, "-"+phrase.Dollars(e.Sent))
+	if sent := e.SentValue(); sent.Units > 0 {
+		words = append(words, "-"+sent.String())
 	}
-	if amount := e.Move.Sum(); len(words) == 0 && amount > 0 {
-		words = append(words, "("+phrase.Dollars(amount)+")")
+	if amount := e.Move.Value(); len(words) == 0 && amount.Units > 0 {
+		words = append(words, "("+amount.String()+")")
 	}
 	if key := e.Move.GetPlayingKey(); key != "" {
 		words = append(words, "to "+key)
@@ -197,10 +221,10 @@ func eventLine(e *api.Event, account chain.Key) string {
 	if fee := e.Move.GetFee() + e.Move.GetTip(); fee > 0 && e.Move.Sender == account.String() && !e.Settles() {
 		words = append(words, "fee "+phrase.Dollars(fee))
 	}
-	if e.LedgerIn > e.LedgerOut {
-		words = append(words, "[ledger +"+phrase.Dollars(e.LedgerIn-e.LedgerOut)+"]")
-	} else if e.LedgerIn < e.LedgerOut {
-		words = append(words, "[ledger -"+phrase.Dollars(e.LedgerOut-e.LedgerIn)+"]")
+	if in, out := e.LedgerInValue(), e.LedgerOutValue(); in.Units > out.Units {
+		words = append(words, "[ledger +"+in.Asset.Format(in.Units-out.Units)+"]")
+	} else if in.Units < out.Units {
+		words = append(words, "[ledger -"+in.Asset.Format(out.Units-in.Units)+"]")
 	}
 	words = append(words, describeAppCall(e)...)
 	if tag := e.Move.GetTag(); tag != "" {

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,18 +18,20 @@ import (
 
 // limitAccountFee says how much the job's move may pay for its recipient's account. A message offers nothing unless it has to.
 func (w *Wallet) limitAccountFee(ctx context.Context, j *job) error {
-	limit := client.AccountFeeLimit(client.LimitAccountFee(chain.Pay{MaxAccountFee: client.AccountFeeLimit(j.move)}, j.status.AccountPrice))
-	if w.MaxAccountFee != nil {
-		limit = *w.MaxAccountFee
-	}
-	if to, _ := chain.Money(j.move); j.move.Kind() != chain.KindPay {
-		if to == (chain.Key{}) || to == w.Key() || !j.status.Constants.Chain().Has(chain.MoveExtras) {
+	limit := client.AccountFeeLimit(client.LimitAccountFee(j.move, j.status.AccountPrice))
+	if to := chain.Recipient(j.move); j.move.Kind() != chain.KindPay {
+		if to.Key == (chain.Key{}) || to == (chain.Holder{Key: w.Key()}) || !j.status.Constants.Chain().Has(chain.MoveExtras) {
 			return nil
 		}
-		if recipient, err := askOf(ctx, w, w.Ledger.Account, to); err != nil || recipient.Account != nil {
+		accounts, err := askOf(ctx, w, w.Ledger.AccountsToOpen, to)
+		if err != nil || accounts == 0 {
 			return err
 		}
-		w.note("The recipient has no account. Opening one costs %s.", phrase.Dollars(j.status.AccountPrice))
+		limit = cmp.Or(limit, client.UsualAccountFee(accounts, j.status.AccountPrice))
+		w.note("The recipient has no account%s. Opening one costs %s.", inAsset(w.shown(chain.Sum{Asset: to.Asset}).Asset), phrase.Dollars(accounts*j.status.AccountPrice))
+	}
+	if w.MaxAccountFee != nil {
+		limit = *w.MaxAccountFee
 	}
 	j.move = client.WithAccountFeeLimit(j.move, limit)
 	return nil
@@ -102,11 +105,13 @@ func (w *Wallet) coverFees(ctx context.Context, j *job) error {
 		w.note("First waiting for withdrawal %s, which brings your ledger balance the money for this fee.", refill.UnderWay)
 	} else {
 		if _, amount := chain.Money(j.move); len(w.Watchers) > 0 && !w.Force {
-			switch held := w.balanceInKestrel(ctx, amount+refill.Amount, j.status.Height); {
+			switch held := w.balanceInKestrel(ctx, chain.Cents(amount+refill.Amount), j.status.Height); {
 			case held == nil || held.Balance >= amount+refill.Amount:
 			case refill.Spare:
 				j.leavesFee = false
 				return nil
+			case !w.Asset.IsDollars():
+				return fmt.Errorf("fees are dollars, and this needs %s of them; the account holds %s in Kestrel", short, phrase.Dollars(held.Balance))
 			default:
 				return fmt.Errorf("the account holds %s in Kestrel, of which %s must go to the ledger for fees; give a lower amount, of at most %s",
 					phrase.Dollars(held.Balance), short, phrase.Dollars(held.Balance-min(held.Balance, refill.Amount)))

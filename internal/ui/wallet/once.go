@@ -206,9 +206,8 @@ func (w *Wallet) isNext(j *job, k *kept, p *client.Payment) bool {
 
 // asSaved is the job's move. If its amount was left to the command, it has that of a saved one.
 func (w *Wallet) asSaved(j *job, saved *api.Move) chain.Move {
-	if withdrawal, ok := j.move.(chain.Withdraw); ok && w.wholeBalance {
-		withdrawal.Amount = saved.Amount
-		return withdrawal
+	if j.move.Kind() == chain.KindWithdraw && w.wholeBalance {
+		return chain.WithSum(j.move, w.Asset.Of(saved.Value().Units).Sum()) // It keeps its own asset, so one in another still differs.
 	} else if j.wholeStake() {
 		return chain.Unstake{Amount: saved.Amount}
 	} else if j.typed == (chain.Stake{}) {

@@ -35,15 +35,19 @@ type RowResult struct {
 	Row       int       `json:"row"`
 	Reference string    `json:"reference"`
 	To        chain.Key `json:"to"`
-	Amount    uint64    `json:"amount"`
+	Amount    uint64    `json:"amount"` // It is in cents, and so is 0 for another asset.
 	Tag       chain.Tag `json:"tag,omitempty"`
 	Result    string    `json:"result"`
 	ID        string    `json:"id,omitempty"`
 	Height    uint64    `json:"height,omitempty"`
 	Why       string    `json:"why,omitempty"`
 
+	// These are set for another asset than dollars.
+	Asset assetJSON `json:"asset,omitzero"`
+	Units uint64    `json:"units,omitempty"`
+
 	maxAccountFee uint64
-	opens         bool
+	opens         uint64         // It counts the accounts that its recipient lacks.
 	asked         bool           // The ledger has said whether it has the row.
 	tried         *client.Try    // the first that this machine knows of, or nil
 	message       *api.MessageID // nil until the row is found saved
@@ -51,22 +55,25 @@ type RowResult struct {
 
 	recorded      outcome // what the record had before this run, or zero
 	reported      outcome // what the earlier report had, or zero
-	changed       bool    // That report has another amount or tag for it.
+	changed       bool    // That report has another amount, asset or tag for it.
 	paidOtherwise bool    // That report calls it saved, and this key has no such payment.
 	onlyReported  bool    // That report has an id for it which is stored nowhere else.
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
-// The report is that of an earlier run, or empty.
+// The report is that of an earlier run, or empty. If it is of another asset, there are no results, and it must stay.
 func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, report []byte, untilFinal bool) ([]*RowResult, error) {
 	all := make([]*RowResult, len(rows))
 	for i, row := range rows {
 		all[i] = &RowResult{Row: row.Line, Reference: row.Reference, To: row.To, Amount: row.Amount, Tag: row.Tag, Result: rowUnknown}
+		all[i].Asset, all[i].Units = assetJSON(w.shown(row.InAsset).Asset), row.InAsset.Units
 		if w.MaxAccountFee != nil {
 			all[i].maxAccountFee = *w.MaxAccountFee
 		}
 	}
-	readReport(report, all)
+	if err := readReport(report, all); err != nil {
+		return nil, sentNothing(err)
+	}
 	status, err := w.checkChain(ctx)
 	id := w.ChainID
 	if err == nil {
@@ -191,15 +198,21 @@ func (w *Wallet) lookUpSaved(ctx context.Context, rows []*RowResult) error {
 // preparePayout checks every row, shows the terms, and notes which rows are about to be sent.
 func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, all []*RowResult) error {
 	// The balances are read before the rows. Otherwise what another machine pays meanwhile would look like an overdraft.
-	account, err := w.account(ctx, w.Key())
-	if err != nil && account != nil { // The key has no account, so any earlier results are not of this key and chain.
+	source, err := w.purse(ctx, w.holder(w.Key()))
+	if err != nil && source != nil { // The key has no account, so any earlier results are not of this key and chain.
 		return errors.Join(err, w.lookUpRows(ctx, all, rowUnsent), w.heedReport(ctx, all))
 	} else if err != nil {
 		return err
 	}
+	account := source
+	if !w.Asset.IsDollars() {
+		if account, err = w.account(ctx, w.Key()); err != nil {
+			return err
+		}
+	}
 	var inKestrel *api.UnconfirmedBalance
 	if len(w.Watchers) > 0 {
-		inKestrel = w.balanceInKestrel(ctx, totalOf(all), status.Height)
+		inKestrel = w.balanceInKestrel(ctx, totalOf(all).Sum(), status.Height)
 	}
 	if err = w.lookUpRows(ctx, all, rowUnsent); err == nil {
 		err = w.dateRows(ctx, status, all)
@@ -217,7 +230,7 @@ func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, 
 		return err
 	}
 	due, saved := having(all, rowUnsent), having(all, rowSaved, rowPaid, rowRejected)
-	w.note("The file has %s. Saved before: %s. To pay now: %s.", tally(all), tally(saved), tally(due))
+	w.note("The file has %s. Saved before: %s. To pay now: %s.", w.tally(all), w.tally(saved), w.tally(due))
 	if err := problemsOf(having(all, rowRefused, rowForgotten)); err != nil || len(due) == 0 {
 		return err
 	}
@@ -225,19 +238,13 @@ func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, 
 		return fmt.Errorf("the file has tags: %w", chain.NotEnabled)
 	}
 	fee, count := status.Constants.GetMoveFee(), uint64(len(due))
-	newcomers := map[chain.Key]bool{}
-	for _, r := range due {
-		if r.opens {
-			newcomers[r.To] = true
-		}
-	}
-	opened := uint64(len(newcomers))
+	opened, mostForOne := accountsOpenedBy(due)
 	if opened > 0 {
 		w.note("It opens %s accounts, which now cost %s each.", phrase.Number(opened), phrase.Dollars(status.AccountPrice))
-		if status.AccountPrice > *w.MaxAccountFee {
-			return errors.New("an account costs more than --max-account-fee")
+		if mostForOne*status.AccountPrice > *w.MaxAccountFee {
+			return fmt.Errorf("an account costs more than --max-account-fee; a recipient needs up to %s", phrase.Dollars(mostForOne*status.AccountPrice))
 		}
-	} else if account.Account.FreeWithdrawal {
+	} else if source.Account.FreeWithdrawal {
 		count--
 	}
 	if fees := fee*count + opened*status.AccountPrice; fees > account.Account.Balance {
@@ -246,16 +253,27 @@ func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, 
 	switch {
 	case inKestrel == nil:
 		w.note("Warning: no watcher says what the account holds in Kestrel. Rows that it does not cover will be saved, and then rejected.")
-	case inKestrel.Balance < totalOf(due) && !w.Force:
+	case inKestrel.Held() < totalOf(due).Units && !w.Force:
 		return fmt.Errorf("this is an overdraft. As of block %d, the account holds %s in Kestrel. That is a watcher's word; to send the rows all the same, pass --force",
-			inKestrel.Height, phrase.Dollars(inKestrel.Balance))
+			inKestrel.Height, w.Asset.Of(inKestrel.Held()))
 	}
 	terms := fmt.Sprintf("This is a withdrawal to each of %s, on the chain %q.\nEach has a fee of %s, and if blocks are crowded tips up to %s. Both come from your ledger balance.\nSign them?",
-		tally(due), status.Name, phrase.Dollars(fee), phrase.Dollars(w.Ledger.MaxTip()))
+		w.tally(due), status.Name, phrase.Dollars(fee), phrase.Dollars(w.Ledger.MaxTip()))
 	if w.Confirm != nil && !w.Confirm(ctx, terms) {
 		return errDeclined
 	}
 	return w.rememberRows(status, status.Height, due)
+}
+
+// accountsOpenedBy counts all the accounts that some rows would open, and the most that one recipient needs.
+func accountsOpenedBy(rows []*RowResult) (all, most uint64) {
+	counted := map[chain.Key]bool{}
+	for _, r := range rows {
+		if !counted[r.To] {
+			counted[r.To], all, most = true, all+r.opens, max(most, r.opens)
+		}
+	}
+	return all, most
 }
 
 // rowsPerLookup is how many rows must be looked up within the wallet's timeout.
@@ -271,7 +289,7 @@ func (w *Wallet) lookUpRows(ctx context.Context, rows []*RowResult, absent strin
 			return fmt.Errorf("asking which rows have been paid: %w", err)
 		}
 		for i, r := range some {
-			r.takenAt, r.opens = found[i].NamedAt, found[i].Opens
+			r.takenAt, r.opens = found[i].NamedAt, found[i].NewAccounts
 			r.take(found[i], absent)
 		}
 	}
@@ -309,7 +327,7 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 	case found.Reason == chain.UnsafeKey:
 		r.Result, r.Why = rowRefused, "nobody can own the recipient's address, so it can have no account"
 	case found.Reason == chain.UnknownAccount:
-		r.Result, r.Why = rowRefused, "the recipient has no account; kestrel pay opens one, and so does --max-account-fee"
+		r.Result, r.Why = rowRefused, "the recipient has no account"+inAsset(r.value().Asset)+"; kestrel pay opens one, and so does --max-account-fee"
 	case found.Refused():
 		r.Result, r.Why = rowRefused, fmt.Sprintf("the ledger refused it as %s; keep its reference when you try again", found.Reason.String())
 	}
@@ -357,7 +375,7 @@ func (w *Wallet) awaitStall(ctx context.Context, ticks <-chan time.Time) error {
 // awaitRows follows one row at a time, the last saved first, and looks at the others only when that one is settled.
 func (w *Wallet) awaitRows(ctx context.Context, open []*RowResult) error {
 	for len(open) > 0 {
-		w.note("Waiting for the payout of %s.", tally(open))
+		w.note("Waiting for the payout of %s.", w.tally(open))
 		last := lastSaved(open)
 		var id chain.MoveID
 		if err := id.UnmarshalText([]byte(last.ID)); err != nil {
@@ -380,8 +398,11 @@ func having(rows []*RowResult, results ...string) []*RowResult {
 	return slices.DeleteFunc(slices.Clone(rows), func(r *RowResult) bool { return !slices.Contains(results, r.Result) })
 }
 
+// value is the row's money. One of its two sums is 0.
+func (r *RowResult) value() chain.Amount { return chain.Denomination(r.Asset).Of(r.Amount + r.Units) }
+
 func (r *RowResult) asRow() client.PayoutRow {
-	row := client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Tag: r.Tag, MaxAccountFee: r.maxAccountFee}
+	row := client.PayoutRow{Reference: r.Reference, To: r.To, Tag: r.Tag, MaxAccountFee: r.maxAccountFee}.WithSum(r.value().Sum())
 	if r.tried != nil {
 		row.Since, row.Cursor = r.tried.Since, r.tried.Cursor
 	}
@@ -395,20 +416,21 @@ func asPayout(rows []*RowResult) (payout []client.PayoutRow) {
 	return payout
 }
 
-func totalOf(rows []*RowResult) (total uint64) {
+// totalOf takes rows of one asset.
+func totalOf(rows []*RowResult) (total chain.Amount) {
 	for _, r := range rows {
-		total += r.Amount
+		total = r.value().Asset.Of(total.Units + r.value().Units)
 	}
 	return total
 }
 
 // tally writes "5,000 rows, $174,975.00".
-func tally(rows []*RowResult) string {
+func (w *Wallet) tally(rows []*RowResult) string {
 	noun := "rows"
 	if len(rows) == 1 {
 		noun = "row"
 	}
-	return fmt.Sprintf("%s %s, %s", phrase.Number(uint64(len(rows))), noun, phrase.Dollars(totalOf(rows)))
+	return fmt.Sprintf("%s %s, %s", phrase.Number(uint64(len(rows))), noun, w.Asset.Format(totalOf(rows).Units))
 }
 
 // problemsOf names each row that has a Why. If all of those are forgotten, another run will not help, and it is a *RepeatError.

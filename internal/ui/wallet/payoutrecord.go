@@ -44,7 +44,11 @@ var recordFile = regexp.MustCompile(`^(\d{10})-[A-Z2-7]+$`)
 
 // hashOfRow is the same for all rows that are one payment.
 func (w *Wallet) hashOfRow(r *RowResult) string {
-	hash := sha256.Sum256(fmt.Appendln(nil, client.FirstReference(w.Key(), r.Reference), r.To, r.Amount, r.Tag))
+	text := fmt.Appendln(nil, client.FirstReference(w.Key(), r.Reference), r.To, r.Amount, r.Tag)
+	if !r.Asset.ID.IsZero() {
+		text = fmt.Appendln(text, r.Asset.ID, r.Units)
+	}
+	hash := sha256.Sum256(text)
 	return fmt.Sprintf("%x", hash[:16])
 }
 

@@ -30,13 +30,20 @@ type balance struct {
 	Epoch   *uint64 `json:"epoch,omitempty"`
 	// And as of the newest block, if the watcher has executed that far.
 	Unconfirmed *uint64 `json:"unconfirmed,omitempty"`
+
+	Purses []purseBalance `json:"purses,omitempty"`
 }
 
 // Balance reports what an account holds on the ledger and in Kestrel.
 func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
-	answer, err := w.account(ctx, key)
+	if !w.Asset.IsDollars() {
+		return w.assetBalance(ctx, key)
+	}
+	answer, err := askOf(ctx, w, w.Ledger.Purses, key)
 	if err != nil {
 		return err
+	} else if answer.Account == nil {
+		return errNoAccount(key)
 	}
 	a := answer.Account
 	b := balance{Key: key, Height: answer.Height, Ledger: a.Balance, Stake: a.Seat.GetStake(), Locked: a.Seat.GetLocked()}
@@ -51,25 +58,37 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	if b.Unbonding > 0 {
 		text += fmt.Sprintf("Leaving  %s, which block %d will add to the ledger balance\n", phrase.Dollars(b.Unbonding), b.UnbondingDue)
 	}
-	inKestrel, err := w.inKestrel(ctx, a, 0)
-	switch {
-	case len(w.Watchers) == 0:
-		return w.report(b, text+fmt.Sprintf("Kestrel  unknown: %v\n", err))
-	case err != nil:
+	var held *api.BalanceResponse
+	if len(w.Watchers) > 0 {
+		if held, err = w.inKestrel(ctx, a, 0); err != nil {
+			return err
+		}
+		if b.Kestrel, b.Epoch = &held.Balance, &held.Epoch; held.Unconfirmed != nil {
+			b.Unconfirmed = &held.Unconfirmed.Balance
+		}
+	}
+	var others string
+	if b.Purses, others, err = w.otherBalances(ctx, answer.Purses); err != nil {
 		return err
 	}
-	b.Kestrel, b.Epoch = &inKestrel.Balance, &inKestrel.Epoch
+	return w.report(b, text+describeHeld(w.Asset, held)+others)
+}
+
+// describeHeld has the lines for a balance in Kestrel, which is nil if no watcher is named.
+func describeHeld(d chain.Denomination, inKestrel *api.BalanceResponse) string {
+	if inKestrel == nil {
+		return fmt.Sprintf("Kestrel  unknown: %v\n", errNoWatcher)
+	}
 	since := "at genesis, since no epoch is confirmed yet"
 	if inKestrel.Epoch > 0 {
 		since = fmt.Sprintf("after epoch %d, the last confirmed", inKestrel.Epoch)
 	}
 	newest := inKestrel.Unconfirmed
 	if newest == nil {
-		return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s; later moves are not counted\n", phrase.Dollars(inKestrel.Balance), since))
+		return fmt.Sprintf("Kestrel  %s, %s; later moves are not counted\n", d.Format(inKestrel.Held()), since)
 	}
-	b.Unconfirmed = &newest.Balance
-	return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s\n         %s, unconfirmed, with every move up to block %d\n",
-		phrase.Dollars(inKestrel.Balance), since, phrase.Dollars(newest.Balance), newest.Height))
+	return fmt.Sprintf("Kestrel  %s, %s\n         %s, unconfirmed, with every move up to block %d\n",
+		d.Format(inKestrel.Held()), since, d.Format(newest.Held()), newest.Height)
 }
 
 // inKestrel asks the watchers in turn until one has executed a height. If none has, it gives the newest of their answers.
@@ -129,6 +148,9 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 		fmt.Fprintf(&text, "; withdrawals or refunds are still to be paid in %v", s.UnpaidEpochs)
 	}
 	fmt.Fprintf(&text, "\nEscrow   %s, for %d accounts\n", phrase.Dollars(s.Escrow), s.Accounts)
+	if s.Assets > 0 {
+		fmt.Fprintf(&text, "Assets   %s beside dollars, each with its own escrow; kestrel asset show lists them\n", phrase.Number(s.Assets))
+	}
 	text.WriteString(describeWitnessing(s))
 	if s.Debts > 0 {
 		fmt.Fprintf(&text, "Debts    %s is owed, and not paid; kestrel debts says to whom\n", phrase.Dollars(s.Debts))
@@ -166,7 +188,7 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 // Withdrawals reports the newest withdrawals that an account sent.
 func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	answer, err := ask(ctx, w, func(ctx context.Context) (*api.WithdrawalsResponse, error) {
-		return w.Ledger.Withdrawals(ctx, key, chain.MoveID{}, 0)
+		return w.Ledger.WithdrawalsOf(ctx, w.holder(key), chain.MoveID{}, 0)
 	})
 	if err != nil {
 		return err
@@ -192,14 +214,14 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 		case d.Delayed:
 			standing += ", delayed"
 		}
-		fmt.Fprintf(&text, "%s  epoch %d  %s  %s\n", d.Id, d.Epoch, phrase.Dollars(d.Amount), standing)
+		fmt.Fprintf(&text, "%s  epoch %d  %s  %s\n", d.Id, d.Epoch, d.Value(), standing)
 	}
 	if answer.More {
 		text.WriteString("There are older ones, which the API's Withdrawals lists.\n")
 	} else if answer.Floor > 1 {
 		fmt.Fprintf(&text, "Any from before block %d are pruned, and not listed.\n", answer.Floor)
 	} else if len(answer.Withdrawals) == 0 {
-		text.WriteString("The account has sent no withdrawals.\n")
+		fmt.Fprintf(&text, "The account has sent no withdrawals%s.\n", inAsset(w.Asset))
 	}
 	if err := w.report(answer, text.String()); err != nil || answer.More || !answer.OlderElsewhere {
 		return err

@@ -48,10 +48,10 @@ func (w *Wallet) Receipt(ctx context.Context, id chain.MoveID, orderFile string)
 
 // BalanceReceipt has the replicas sign and prove an account's confirmed balance in Kestrel.
 func (w *Wallet) BalanceReceipt(ctx context.Context, key chain.Key) (*api.SignedReceipt, error) {
-	if _, err := w.account(ctx, key); err != nil {
+	if _, err := w.purse(ctx, w.holder(key)); err != nil {
 		return nil, err
 	}
-	return gather(ctx, w, w.Ledger.BalanceReceipt, key)
+	return gather(ctx, w, w.Ledger.BalanceReceiptOf, w.holder(key))
 }
 
 // gather does not blame the settings for a timeout once some replica has answered.
@@ -110,11 +110,11 @@ func ReadReceipt(path string) (*api.SignedReceipt, error) {
 // DescribeStatement gives a sentence, and then every figure that was signed.
 func DescribeStatement(s map[string]string) string {
 	var text string
-	switch s["fact"] {
+	switch receipt.Fact(s) {
 	case receipt.Saved:
 		text = "The move was saved. That does not show that Kestrel accepted it, or that anyone was paid."
 	case receipt.Paid:
-		text = fmt.Sprintf("$%s was paid to %s, on the ledger.", s["paid_dollars"], s["paid_to"])
+		text = fmt.Sprintf("%s was paid to %s, on the ledger.", statedSum(s, "paid_"), s["paid_to"])
 	case receipt.Rejected:
 		text = "The move was saved, and then rejected."
 	case receipt.Expired:
@@ -123,7 +123,7 @@ func DescribeStatement(s map[string]string) string {
 			text += " Another move with its reference may have made the payment."
 		}
 	case receipt.Balance:
-		text = fmt.Sprintf("The account held $%s in Kestrel after epoch %s, which is confirmed.", s["dollars"], s["epoch"])
+		text = fmt.Sprintf("The account held %s in Kestrel after epoch %s, which is confirmed.", statedSum(s, ""), s["epoch"])
 	}
 	lines := []string{text}
 	if s["trial"] != "" {
@@ -133,4 +133,12 @@ func DescribeStatement(s map[string]string) string {
 		lines = append(lines, fmt.Sprintf("  %-15s %s", name, s[name]))
 	}
 	return strings.Join(lines, "\n") + "\n"
+}
+
+// statedSum gives a sum just as it was signed, with its sign or its symbol.
+func statedSum(s map[string]string, prefix string) string {
+	if receipt.Fact(s) == s["fact"] {
+		return "$" + s[prefix+"dollars"]
+	}
+	return s[prefix+"amount"] + " " + s["symbol"]
 }

@@ -34,7 +34,7 @@ func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
 	if j.repeats != nil {
 		question, refusal = j.repeats.what+"\nSign another?", j.repeats
 	}
-	if !w.Confirm(ctx, fmt.Sprintf("This is %s%s,\non the chain %q.\n%s\n%s", describeMove(j.move), own, j.status.Name, costs, question)) {
+	if !w.Confirm(ctx, fmt.Sprintf("This is %s%s,\non the chain %q.\n%s\n%s", w.describeMove(j.move), own, j.status.Name, costs, question)) {
 		return refusal
 	}
 	j.repeats = nil
@@ -61,6 +61,9 @@ func (w *Wallet) usualTerms(j *job) string {
 	if to, _ := chain.Money(j.move); client.AccountFeeLimit(j.move) > 0 && to != chain.Escrow {
 		fee += fmt.Sprintf(". If it opens an account, that now costs %s more, and it will pay at most %s",
 			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(client.AccountFeeLimit(j.move)))
+		if !chain.Recipient(j.move).Asset.IsZero() {
+			fee += ". A key that has no account at all needs two"
+		}
 	}
 	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from %s.", fee+roomTerms(j), phrase.Dollars(w.Ledger.MaxTip()), source)
 }
@@ -79,13 +82,13 @@ func (w *Wallet) checkOverdraft(ctx context.Context, j *job) error {
 	if kind := j.move.Kind(); kind != chain.KindWithdraw && kind != chain.KindTransfer || len(w.Watchers) == 0 {
 		return nil
 	}
-	_, amount := chain.Money(j.move)
-	newest := w.balanceInKestrel(ctx, amount, j.status.Height)
-	if newest == nil || amount <= newest.Balance {
+	amount := w.shown(chain.SumOf(j.move))
+	newest := w.balanceInKestrel(ctx, amount.Sum(), j.status.Height)
+	if newest == nil || amount.Units <= newest.Held() {
 		return nil
 	}
 	warning := fmt.Sprintf("this is an overdraft. As of block %d, which is unconfirmed, the account holds %s in Kestrel, so Kestrel will reject %s",
-		newest.Height, phrase.Dollars(newest.Balance), phrase.Dollars(amount))
+		newest.Height, amount.Asset.Of(newest.Held()), amount)
 	if w.Confirm == nil && !w.Force && !w.PrintOnly && newest.Height >= j.status.Height {
 		return fmt.Errorf("%s. That is a watcher's word; to send it all the same, pass --force", warning)
 	}
@@ -93,11 +96,11 @@ func (w *Wallet) checkOverdraft(ctx context.Context, j *job) error {
 	return nil
 }
 
-// balanceInKestrel is the newest that a watcher gives, or nil. If that is less than an amount, it waits a little for one as of a height.
-func (w *Wallet) balanceInKestrel(ctx context.Context, amount, height uint64) (newest *api.UnconfirmedBalance) {
+// balanceInKestrel is the newest that a watcher gives, or nil. If that is less than a sum, it waits a little for one as of a height.
+func (w *Wallet) balanceInKestrel(ctx context.Context, sum chain.Sum, height uint64) (newest *api.UnconfirmedBalance) {
 	ctx, cancel := context.WithTimeout(ctx, advicePatience)
 	defer cancel()
-	account, err := w.account(ctx, w.Key())
+	account, err := w.purse(ctx, chain.Holder{Key: w.Key(), Asset: sum.Asset})
 	if err != nil {
 		return nil
 	}
@@ -109,7 +112,7 @@ func (w *Wallet) balanceInKestrel(ctx context.Context, amount, height uint64) (n
 			return newest
 		}
 		newest = answer.Unconfirmed
-		if newest == nil || amount <= newest.Balance || newest.Height >= height || !wait.For(ctx, askAgainAfter) {
+		if newest == nil || sum.Units <= newest.Held() || newest.Height >= height || !wait.For(ctx, askAgainAfter) {
 			return newest
 		}
 	}
@@ -147,21 +150,22 @@ const untilVacated = "Keep your validator running until kestrel balance shows no
 var nouns = map[string]string{
 	"pay": "a payment", "withdraw": "a withdrawal", "unstake": "a return of stake", "pay_page": "the payout of a page", "prove": "a proof",
 	"rekey": "a change of playing key", "deploy": "a deployment", "room": "a purchase of room",
+	"list_asset": "the listing of an asset", "set_issuer": "a change of issuer",
 }
 
 // describe writes, for example, "a transfer of $25.00 to kes1...".
 func describe(m *api.Move) string {
-	text := cmp.Or(nouns[m.Kind], "a "+m.Kind)
+	text := cmp.Or(nouns[m.PlainKind()], "a "+m.PlainKind())
 	if m.AsksWholeStake() {
 		text += " in full"
-	} else if m.Amount > 0 {
-		text += " of " + phrase.Dollars(m.Amount)
+	} else if amount := m.Value(); amount.Units > 0 {
+		text += " of " + amount.String()
 	}
 	if to := cmp.Or(m.To, m.PlayingKey); to != "" {
 		text += " to " + to
 	}
 	if m.App != "" {
-		text += map[string]string{"call": " to", "deploy": " of", "room": " for"}[m.Kind] + " application " + m.App
+		text += map[string]string{"call": " to", "deploy": " of", "room": " for"}[m.PlainKind()] + " application " + m.App
 	}
 	if m.Tag != "" {
 		text += fmt.Sprintf(" with the tag %q", m.Tag)
@@ -169,20 +173,21 @@ func describe(m *api.Move) string {
 	return text
 }
 
-func describeMove(move chain.Move) string {
+func (w *Wallet) describeMove(move chain.Move) string {
 	switch m := move.(type) {
 	case chain.Call:
-		return describeCall(m)
+		return w.describeCall(m)
 	case chain.Deploy:
 		return fmt.Sprintf("a deployment of an image of %d bytes, with room for %d cells", len(m.Image), m.Storage())
 	case chain.BuyRoom:
 		return fmt.Sprintf("a purchase of %d cells for application %s", m.Room.Cells, m.App)
 	}
-	to, amount := chain.Money(move)
+	to := chain.Recipient(move).Key
 	if rekey, ok := move.(chain.Rekey); ok {
 		to = rekey.Key
 	}
-	m := &api.Move{Kind: move.Kind().String(), Amount: amount, Tag: string(chain.ExtrasOf(move).Tag)}
+	m := &api.Move{Tag: string(chain.ExtrasOf(move).Tag)}
+	m.SetKindAndValue(move.Kind(), w.shown(chain.SumOf(move)))
 	if to != (chain.Key{}) {
 		m.To = to.String()
 	}

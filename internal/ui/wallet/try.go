@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // A watcher may lie, and an application may be greedy. So a dry run alone can make a call cost only so much.
@@ -98,11 +96,11 @@ func (w *Wallet) TryCall(ctx context.Context, call chain.Call, as Notation) erro
 
 func describeEffects(trial *api.TryResponse) (text string) {
 	for _, p := range trial.Payments {
-		verb := "get"
-		if p.Sent > 0 {
-			verb = "pay"
+		verb, amount := "get", p.ReceivedValue()
+		if sent := p.SentValue(); sent.Units > 0 {
+			verb, amount = "pay", sent
 		}
-		text += fmt.Sprintf("Account %d would %s %s.\n", p.Account, verb, phrase.Dollars(cmp.Or(p.Sent, p.Received)))
+		text += fmt.Sprintf("Account %d would %s %s.\n", p.Account, verb, amount)
 	}
 	if trial.MorePayments {
 		text += "More accounts would be paid.\n"

@@ -2,6 +2,7 @@
 // for what it needs and is drawn afresh each second.
 
 import { gatherAlarms } from './alarms.js';
+import { assetsPage } from './assets.js';
 import { capital, h, lead, number, show } from './dom.js';
 import { epochPage } from './game.js';
 import { homePage } from './home.js';
@@ -10,6 +11,7 @@ import { showNotices } from './notices.js';
 import { seatsPage } from './seats.js';
 
 const REFRESH_MS = 1000, ALARMS_MS = 2000;
+const PAGES = new Map([['epoch', epochPage], ['find', findPage], ['seats', seatsPage], ['assets', assetsPage]]);
 const main = document.querySelector('main');
 
 // ask throws an Error whose message is fit to show.
@@ -25,7 +27,7 @@ async function ask(what, parameters = {}) {
 function route() {
   const [path, query] = location.hash.slice(1).split('?');
   const [, name, argument = ''] = path.split('/');
-  const page = name === 'epoch' ? epochPage : name === 'find' ? findPage : name === 'seats' ? seatsPage : homePage;
+  const page = PAGES.get(name) ?? homePage;
   return { path, page, argument, choices: new URLSearchParams(query) };
 }
 

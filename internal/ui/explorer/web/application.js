@@ -1,6 +1,7 @@
 // What a search adds under the kernel: an application with its events, and what a call answered.
 
-import { card, clock, dollars, facts, findLink, h, number } from './dom.js';
+import { card, clock, facts, findLink, h, number } from './dom.js';
+import { dollars, sumOf } from './money.js';
 
 const eventLines = events => events.map(e => h('div.hex', e.words.join(' ')));
 
@@ -8,7 +9,7 @@ export function applicationCards({ application: app, holdings, emissions }) {
   return app && [
     card('Application', facts([
       ['Deployed', ['in block ', number(app.deployed), ', by ', findLink(app.deployer)]],
-      holdings && ['It holds', dollars(holdings.holds)],
+      holdings && ['It holds', [dollars(holdings.holds), holdings.holdings.map(held => h('div', sumOf(held)))]],
       ['Cells of storage', `${number(app.room)}${holdings ? `, of which ${number(holdings.free_cells)} are free` : ''}`],
     ]), h('p.note', 'Nobody has vetted it. It can lose what it holds, and what a caller lets it take.',
       !holdings && ' The page of a watcher shows its money and its events.')),

@@ -55,11 +55,6 @@ export const number = n => BigInt(n).toLocaleString('en-US');
 export const count = (n, noun, plural = noun + 's') => `${number(n)} ${Number(n) === 1 ? noun : plural}`;
 export const capital = text => text.charAt(0).toUpperCase() + text.slice(1);
 
-export function dollars(cents) {
-  const c = BigInt(cents);
-  return `$${number(c / 100n)}.${String(c % 100n).padStart(2, '0')}`;
-}
-
 // span says how long some blocks take, such as "about 4 minutes".
 export function span(blocks, status) {
   const seconds = Math.max(1, Math.round(blocks * status.constants.block_time_ns / 1e9));

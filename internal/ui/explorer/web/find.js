@@ -1,8 +1,10 @@
 // What a search finds: a withdrawal and its timeline, another move, or an account.
 
 import { applicationCards, outcomeCard } from './application.js';
-import { capital, card, clock, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
+import { assetCards } from './assets.js';
+import { capital, card, clock, count, facts, findLink, h, lead, number, span, tag } from './dom.js';
 import { delayOf } from './home.js';
+import { amountIn, dollars, heldOf, plainKind, sumOf, unitsOf } from './money.js';
 import { seatRows } from './seats.js';
 
 const TONES = { bought: 'good', saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', owed: 'bad', paid: 'good', rejected: 'bad' };
@@ -14,6 +16,7 @@ export async function findPage({ ask, overview, argument }) {
   if (found.move?.withdrawal) return withdrawal(found.move, found.verdict, overview.status);
   if (found.move) return [move(found.move, found.verdict, overview.watcher), outcomeCard(found), applicationCards(found)];
   if (found.application) return [lead('This is an application.', h('span.hex', found.application.id)), applicationCards(found)];
+  if (found.asset) return assetCards(found.asset);
   if (found.account) return account(found);
   if (found.unsaved_at) return unsaved(query, found.unsaved_at);
   return [
@@ -31,11 +34,14 @@ function unsaved(id, height) {
   ];
 }
 
-const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', rekey: 'change of playing key', deploy: 'deployment', room: 'purchase of room' };
+const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', rekey: 'change of playing key', deploy: 'deployment', room: 'purchase of room',
+  list_asset: 'listing of an asset', set_issuer: 'change of issuer' };
 
 // An unstake of this amount asks for the whole stake, whatever that is.
 const WHOLE_STAKE = '18446744073709551615';
-const hasSum = (m) => m.amount > 0 && !(m.kind === 'unstake' && m.amount === WHOLE_STAKE);
+const hasSum = (m) => unitsOf(m) > 0n && !(m.kind === 'unstake' && m.amount === WHOLE_STAKE);
+
+const assetLink = ({ symbol }) => h('a', { href: `#/find/${symbol}` }, symbol);
 
 function verdictTag(verdict) {
   const word = verdict.accepted ? 'accepted' : `rejected: ${verdict.rejection}`;
@@ -43,7 +49,7 @@ function verdictTag(verdict) {
 }
 
 function move(m, verdict, watcher) {
-  const noun = NOUNS[m.kind] ?? m.kind, what = hasSum(m) ? `${noun} of ${dollars(m.amount)}` : noun;
+  const noun = NOUNS[plainKind(m)] ?? plainKind(m), what = hasSum(m) ? `${noun} of ${sumOf(m)}` : noun;
   const unknown = 'Kestrel may yet have rejected it, as it does an overdraft. ' +
     (watcher ? 'This node does not have the verdict now; another watcher may.' : 'The ledger does not know: look it up on the page of a watcher.');
   return [
@@ -58,7 +64,9 @@ function move(m, verdict, watcher) {
       ['From', findLink(m.sender)],
       m.to && ['To', findLink(m.to)],
       m.app && ['Application', m.kind === 'deploy' ? h('span.hex', m.app) : findLink(m.app)],
-      m.app && m.kind === 'call' && ['The most that it could take', dollars(m.limit)],
+      m.app && plainKind(m) === 'call' && ['The most that it could take', sumOf(m, 'limit')],
+      m.payee && ['To be paid', [findLink(m.payee), ` in ${m.payee_asset?.symbol ?? 'dollars'}`]],
+      m.asset && ['Asset', assetLink(m.asset)],
       m.cells > 0 && ['Cells bought', number(m.cells)],
       m.tag && ['Tag', m.tag],
       m.playing_key && ['New playing key', h('span.hex', m.playing_key)],
@@ -71,7 +79,7 @@ function move(m, verdict, watcher) {
 }
 
 function withdrawal({ withdrawal: w, tag: memo }, verdict, status) {
-  const stage = stageOf(w), amount = dollars(w.amount), doomed = !w.settled && verdict && !verdict.accepted;
+  const stage = stageOf(w), amount = sumOf(w), doomed = !w.settled && verdict && !verdict.accepted;
   const headline = w.sale ? `${dollars(w.sale.arrived)} arrived, from a buyer.` : stage === 'paid' ? `${amount} was paid.`
     : stage === 'rejected' ? `${amount} was not paid${w.payout?.to === w.to ? ' in full' : ''}.`
       : doomed ? `${amount} will not be paid.`
@@ -87,7 +95,8 @@ function withdrawal({ withdrawal: w, tag: memo }, verdict, status) {
         ['Stage', tag(TONES[stage], stage)],
         !w.settled && verdict && ['Kestrel’s verdict', verdictTag(verdict)],
         ['Amount', amount],
-        w.rejection === 'mispaid' && ['Paid in its place', [dollars(w.payout.amount), ' to ', findLink(w.payout.to)]],
+        w.asset && ['Asset', assetLink(w.asset)],
+        w.rejection === 'mispaid' && ['Paid in its place', [sumOf(w.payout), ' to ', findLink(w.payout.to)]],
         w.sale && ['Arrived', dollars(w.sale.arrived)],
         w.sale && ['Fees', dollars(BigInt(w.amount) - BigInt(w.sale.arrived))],
         w.sale && ['The buyer’s share of those', dollars(BigInt(w.amount) - BigInt(w.sale.price))],
@@ -132,7 +141,8 @@ function standing(w, verdict) {
   return [`Expected at ${clock(w.expected.time)}${verdict ? '' : ', if the account held that much'}`, stage];
 }
 
-function account({ account, withdrawals: { withdrawals, more, floor }, verdicts, feed, voters, in_kestrel: inKestrel }) {
+function account({ account, purses, withdrawals: { withdrawals, more, floor }, verdicts, feed, voters, in_kestrel: inKestrel }) {
+  const held = of => amountIn(account.asset, heldOf(of));
   const unsettled = withdrawals.filter(w => !w.settled && !w.sale);
   const tally = (accepted, one, many) => {
     const n = unsettled.filter(w => verdicts[w.id]?.accepted === accepted).length;
@@ -142,24 +152,27 @@ function account({ account, withdrawals: { withdrawals, more, floor }, verdicts,
     tally(true, 'is on the way', 'are on the way'), tally(false, 'will be rejected', 'will be rejected'), tally(undefined, 'is not settled yet', 'are not settled yet')];
   const rows = withdrawals.map(w => {
     const [text, stage] = standing(w, verdicts[w.id]);
-    return h('li', h('a.row', { href: `#/find/${w.id}` }, h('b', dollars(w.amount)), h('span.grow', text), stage));
+    return h('li', h('a.row', { href: `#/find/${w.id}` }, h('b', sumOf(w)), h('span.grow', text), stage));
   });
   return [
-    lead(`Account ${number(account.index)}`, h('span.hex', account.key)),
+    account.asset ? lead(`Account ${number(account.index)}, in ${account.asset.symbol}`, ['It belongs to ', findLink(account.key), ', whose page has its dollars and its fees.'])
+      : lead(`Account ${number(account.index)}`, h('span.hex', account.key)),
     h('div.pair',
       card('Withdrawals',
         h('p', !rows.length ? (floor > 1 ? 'None is listed.' : 'It has sent none.') : waiting || 'All are settled.', more && ` These are the last ${rows.length}.`,
           !more && floor > 1 && ` Any from before block ${number(floor)} are pruned.`),
         h('ul.rows', rows)),
       card('Balances', facts([
-        ['On the ledger', dollars(account.balance)],
-        inKestrel && [inKestrel.epoch > 0 ? `In Kestrel, after epoch ${inKestrel.epoch}` : 'In Kestrel, at genesis', dollars(inKestrel.balance)],
-        inKestrel?.unconfirmed && ['In Kestrel now (unconfirmed)', dollars(inKestrel.unconfirmed.balance)],
+        ['On the ledger', held(account)],
+        inKestrel && [inKestrel.epoch > 0 ? `In Kestrel, after epoch ${inKestrel.epoch}` : 'In Kestrel, at genesis', held(inKestrel)],
+        inKestrel?.unconfirmed && ['In Kestrel now (unconfirmed)', held(inKestrel.unconfirmed)],
         account.seat && ['Staked', dollars(account.seat.stake)],
         account.seat && [`Locked by ${count(account.seat.claims, 'claim')}`, dollars(account.seat.locked)],
         account.seat && ['Playing key', h('span.hex', account.seat.playing_key)],
         account.unbonding > 0 && [`Unbonding until block ${number(account.unbonding_due)}`, dollars(account.unbonding)],
       ]), !inKestrel && h('p.note', 'The ledger does not know balances in Kestrel. The page of a watcher shows them.'))),
+    purses && card('Its other assets', h('ul.rows', purses.map(purse => h('li', h('a.row', { href: `#/find/${purse.index}` },
+      h('b', purse.asset.symbol), h('span.grow', `${sumOf(purse)} on the ledger`), `Account ${number(purse.index)}`))))),
     voters && card('Its seat', seatRows(voters)),
     card('History',
       h('p', feed.events.length ? 'All that has touched the account, newest first.' : 'Nothing has touched it.',
@@ -169,18 +182,20 @@ function account({ account, withdrawals: { withdrawals, more, floor }, verdicts,
 }
 
 // Only money that is known to have moved has a sign, so an overdraft never reads as a credit.
-function event({ kind, at, move, received, sent, verdict, app_call: call, ledger_in: added, ledger_out: taken }, me) {
+function event(e, me) {
+  const { kind, at, move, verdict, app_call: call } = e, sum = units => amountIn(e.asset, units);
+  const [received, sent, added, taken] = ['received', 'sent', 'ledger_in', 'ledger_out'].map(field => unitsOf(e, field));
   const m = move ?? { id: call?.app ?? me, sender: me, app: call?.app }; // A stake's return and an adjustment have no move.
-  const word = kind === 'EVENT_KIND_OTHER' ? m.kind : kind.replace('EVENT_KIND_', '').toLowerCase();
+  const word = kind === 'EVENT_KIND_OTHER' ? plainKind(m) : kind.replace('EVENT_KIND_', '').toLowerCase();
   // What a deposit to oneself has sent is in the ledger's change, further on.
-  const moved = word === 'deposit' && received > 0 ? `+${dollars(received)} in Kestrel`
-    : [received > 0 && `+${dollars(received)}`, sent > 0 && `−${dollars(sent)}`].filter(Boolean).join(' ');
+  const moved = word === 'deposit' && received > 0 ? `+${sum(received)} in Kestrel`
+    : [received > 0 && `+${sum(received)}`, sent > 0 && `−${sum(sent)}`].filter(Boolean).join(' ');
   const [side, other] = m.sender !== me ? ['from', m.sender] : m.app ? ['application', m.app] : ['to', m.playing_key || m.to !== me && m.to];
   const settles = ['sale', 'payout', 'refund'].includes(word), needsVerdict = m.message && !settles;
-  const fee = m.sender === me && !settles && BigInt(m.fee ?? 0) + BigInt(m.tip ?? 0), change = BigInt(added) - BigInt(taken);
+  const fee = m.sender === me && !settles && BigInt(m.fee ?? 0) + BigInt(m.tip ?? 0), change = added - taken;
   return h('li', h('a.row', { href: `#/find/${m.id}` },
-    h('b', capital(word), ' ', moved || hasSum(m) && `(${dollars(m.amount)})`),
+    h('b', capital(word), ' ', moved || hasSum(m) && `(${sumOf(m)})`),
     h('span.grow', clock(at.time), other && [` · ${side} `, h('span.hex', { title: other }, `${other.slice(0, 10)}…${other.slice(-6)}`)],
-      call?.events.map(e => ` · event ${e.words.join(' ')}`), m.tag && ` · tag ${m.tag}`, fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + dollars(change) : '−' + dollars(-change)}`),
+      call?.events.map(({ words }) => ` · event ${words.join(' ')}`), m.tag && ` · tag ${m.tag}`, fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + sum(change) : '−' + sum(-change)}`),
     verdict ? verdictTag(verdict) : needsVerdict && tag('plain', 'no verdict')));
 }

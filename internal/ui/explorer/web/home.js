@@ -1,6 +1,7 @@
 // The front page: how the bridge is, at a glance.
 
-import { capital, card, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
+import { capital, card, count, facts, findLink, h, lead, number, span, tag } from './dom.js';
+import { dollars } from './money.js';
 import { seatsCard } from './seats.js';
 import { timeline } from './timeline.js';
 
@@ -80,6 +81,7 @@ function money(status, bonds) {
   return card('Money',
     h('p.figure', dollars(status.escrow)),
     h('p.note', `is in escrow, behind the balances of ${count(status.accounts, 'account')}.`),
+    status.assets > 0 && h('p', h('a', { href: '#/assets' }, count(status.assets, 'other asset')), status.assets > 1 ? ' have escrows of their own.' : ' has an escrow of its own.'),
     facts([
       bonds && [`Staked by ${count(bonds.seats, 'validator')}`, dollars(bonds.stake)],
       bonds && [`Locked by ${count(bonds.claims, 'claim')}`, dollars(bonds.locked)],
