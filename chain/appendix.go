@@ -8,12 +8,14 @@ import (
 
 // Appendix is the leader's entry that brings the end of its block forward: the tick, the games, the record and the close come at once.
 // The entries after it may then settle and pay the epoch that the block itself has closed.
-type Appendix struct{}
+type Appendix struct {
+	Height uint64 // of its block
+}
 
 // Kind implements Move.
 func (Appendix) Kind() Kind { return KindAppendix }
 
-func (Appendix) write(*wire.Writer) {}
+func (m Appendix) write(w *wire.Writer) { w.U64(m.Height) }
 
 // SettlesOwn reports whether the block's appendix has confirmed the epoch that the block closed.
 // That is then its last confirmation, and the payouts and refunds of that epoch come after all others.

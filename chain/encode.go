@@ -130,7 +130,7 @@ func readFields(r *wire.Reader, kind Kind) Move {
 	case KindSettlement:
 		return Settlement{r.U64(), r.B32()}
 	case KindAppendix:
-		return Appendix{}
+		return Appendix{r.U64()}
 	case KindOutage:
 		return Outage{r.B32()}
 	case KindResume:

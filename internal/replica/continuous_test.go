@@ -145,6 +145,9 @@ func (s *stream) follow(b *chain.Block) {
 	for _, m := range out.Messages {
 		s.messages = append(s.messages, m.Chunk())
 	}
+	if out.Closed != nil {
+		s.execute(*out.Closed)
+	}
 	for _, won := range out.Confirmations() {
 		s.confirmed = won.Epoch
 		if lie := won.End != s.ends[won.Epoch-1].Root() || !won.Settled() && won.Span != s.epochs[won.Epoch-1].Span; lie && !s.trusting {
@@ -155,9 +158,6 @@ func (s *stream) follow(b *chain.Block) {
 		if p.Number == 0 && p.Paid() {
 			s.waits = append(s.waits, b.Height-s.savedAt[p.Epoch])
 		}
-	}
-	if out.Closed != nil {
-		s.execute(*out.Closed)
 	}
 	for i, client := range s.seats {
 		epochs := slices.Clone(s.epochs)

@@ -38,6 +38,7 @@ var (
 )
 
 type duel struct {
+	previews func(ctx context.Context, seat int, o seatwire.Offer) (chain.Vote, []chain.PayPage) // Without it the seats pass every offer.
 	*cluster
 	net       *simnet.Network
 	leader    *member
@@ -115,6 +116,11 @@ func (d *duel) seatOf(i int, host string, answer func(chain.Name) chain.Move) *s
 			return chain.AppendMove(nil, move)
 		}
 		return nil
+	}
+	if d.previews != nil {
+		config.Preview = func(ctx context.Context, o seatwire.Offer) (chain.Vote, []chain.PayPage) {
+			return d.previews(ctx, i, o)
+		}
 	}
 	client := seat.New(config)
 	var running sync.WaitGroup

@@ -36,12 +36,14 @@ func newMetrics() *metrics {
 	counter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}
 	}
-	seconds := func(name, help string) prometheus.Histogram {
-		return with.NewHistogram(prometheus.HistogramOpts{
+	timed := func(name, help string) prometheus.HistogramOpts {
+		return prometheus.HistogramOpts{
 			Name: metricPrefix + name + "_seconds", Help: help,
 			Buckets: []float64{.001, .005, .01, .025, .05, .1, .25, .5, 1, 2, 2.5, 5, 10},
-		})
+		}
 	}
+	seconds := func(name, help string) prometheus.Histogram { return with.NewHistogram(timed(name, help)) }
+	offers := with.NewHistogramVec(timed("offer", "Time for which a block waited for the votes on its offer, which was accepted or missed."), []string{"result"})
 	return &metrics{
 		registry:       registry,
 		moves:          with.NewCounterVec(counter("moves", "Moves in the blocks applied."), []string{"kind"}),
@@ -52,10 +54,12 @@ func newMetrics() *metrics {
 		applySeconds:  seconds("apply", "Time taken to execute and archive a block."),
 		answerSeconds: seconds("answer", "Time from a submission until its answer."),
 		leader: leader.Metrics{
-			PoolMoves:     with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "pool_moves", Help: "Moves that the leader's last block left waiting."}),
-			DelaySeconds:  seconds("seat_delay", "Time for which a block that was due waited for its round to end."),
-			BuildSeconds:  seconds("build", "Time that the leader took to build a block."),
-			CommitSeconds: seconds("commit", "Time from proposing a block until it was committed and applied."),
+			PoolMoves:       with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "pool_moves", Help: "Moves that the leader's last block left waiting."}),
+			DelaySeconds:    seconds("seat_delay", "Time for which a block that was due waited for its round to end."),
+			BuildSeconds:    seconds("build", "Time that the leader took to build a block."),
+			AcceptedSeconds: offers.WithLabelValues("accepted"),
+			MissedSeconds:   offers.WithLabelValues("missed"),
+			CommitSeconds:   seconds("commit", "Time from proposing a block until it was committed and applied."),
 		},
 	}
 }

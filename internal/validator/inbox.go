@@ -55,6 +55,11 @@ func (v *Validator) gather(ctx context.Context, r *epochJob, to chan<- []chain.H
 	var aheadUntil uint64 // It is zero unless the run has more messages than the heads name.
 	for patience := leastInboxPatience; ; {
 		told, changed := r.told.Get()
+		if p := v.findPreview(func(p *preview) bool { return p.inbox == told.inbox }); p != nil && tree.Len == 0 {
+			if err := keep(p.messages); err != nil {
+				return chain.Inbox{}, err
+			}
+		}
 		have := chain.Inbox{Epoch: r.epoch, Messages: uint32(tree.Len), Root: tree.Root(trace.InboxHeight)}
 		if have.Messages > told.inbox.Messages {
 			aheadUntil = cmp.Or(aheadUntil, told.height+aheadBlocks)

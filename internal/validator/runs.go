@@ -94,13 +94,14 @@ func (f *follower) epochNews(epoch uint64) epochNews {
 		return epochNews{}
 	}
 	overlaps := f.agenda.pending(epoch) && f.agenda.pending(epoch-1) && said.terms.Since == epoch
-	return epochNews{said.inbox, epoch != f.agenda.open.Epoch, overlaps, f.news.Newest.Height, f.news.Retractions}
+	closed := epoch != f.agenda.open.Epoch
+	return epochNews{said.inbox, closed, closed && epoch != f.agenda.Confirmed+1, overlaps, f.news.Newest.Height, f.news.Retractions}
 }
 
 // begin gives a run the end of the epoch before, if that is there. It does not wait for the ledger to confirm it.
 func (f *follower) begin(r *epochJob) {
 	a := f.agenda
-	o := origin{proves: r.epoch > a.Confirmed, hashes: a.needs(r.epoch) || f.hashesAll || r.epoch+1 == r.terms.Since}
+	o := origin{proves: r.epoch > a.Confirmed, hashes: a.needs(r.epoch) || f.hashesAll || r.epoch+1 == r.terms.Since, previews: a.calm()}
 	if start := f.states[r.epoch-1]; start != nil {
 		o.state, r.basis = start.State, start.basis
 	} else if h := f.handover; h.live != nil && h.epoch == r.epoch-1 && !o.proves {

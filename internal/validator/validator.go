@@ -12,7 +12,7 @@
 //
 // One loop (follow.go) reads each head (agenda.go), and decides which recorded state to work from (base.go), which epochs to
 // execute (runs.go), and what to back (back.go). Beside it run the search for that state (state.go), the epochs' execution
-// (execute.go) as their messages arrive (inbox.go), and the answers (oracle.go).
+// (execute.go) as their messages arrive (inbox.go), the answers (oracle.go), and the previews (preview.go).
 // The status is worked out from the newest head whenever it is asked for (status.go).
 package validator
 
@@ -39,7 +39,7 @@ import (
 // Options are all that a Validator is given. It reaches nothing outside its process
 // but through Seat.Dial, Disk and Log.
 type Options struct {
-	Seat  seat.Config // Its Oracle and its Log are the validator's own.
+	Seat  seat.Config // Its Oracle, its Preview and its Log are the validator's own.
 	Disk  cache.Disk
 	Cores int          // There is at least one.
 	Log   *slog.Logger // It must never block, as package daemon's does not.
@@ -64,6 +64,10 @@ type Validator struct {
 	cores    chan struct{}         // It has a place for each move that may be worked out at once.
 	answered atomic.Int64          // A move was last worked on this long after the start.
 
+	previews wait.Latest[[]*preview] // They are newest first.
+	keeping  sync.Mutex              // It is held while those are replaced.
+	offers   offerQueue
+
 	defences defence.List
 
 	// These are for the status and the metrics.
@@ -78,7 +82,7 @@ func New(o Options) *Validator {
 		doubts: make(chan *UnprovableError, 1), cores: make(chan struct{}, o.Cores),
 	}
 	v.replays = history.NewCache(v.Cores())
-	o.Seat.Oracle, o.Seat.Log = v.answer, o.Log
+	o.Seat.Oracle, o.Seat.Preview, o.Seat.Log = v.answer, v.previewOffer, o.Log
 	o.Seat.Misplaced = func(why error) { v.defences.Report(v.log, defence.Paths, why) }
 	v.seat = seat.New(o.Seat)
 	v.downloads = partclient.New(v.seat.Sources()...)

@@ -21,6 +21,9 @@ func (f *follower) vote(truths []*truth, covered bool) chain.Vote {
 	if !a.Voting {
 		return chain.Vote{}
 	}
+	if early := f.previewVote(); len(truths) == 0 && early.Valid() {
+		return early
+	}
 	if len(truths) == 0 || !covered && !f.drained {
 		return f.voteOnConfirmed()
 	}

@@ -31,7 +31,7 @@ var (
 // provider false blocks or false parts can only stop it from buying.
 //
 // To catch up, call join with that first block.
-// Then call follow and finish for each block. After an error it is of no more use.
+// Then call follow, finish and settleOwn for each block. After an error it is of no more use.
 type executor struct {
 	kestrel
 	rulebook *terms.Cache
@@ -206,7 +206,7 @@ func (e *executor) follow(ctx context.Context, b *chain.Block) error {
 		return fmt.Errorf("block %d does not match its header, or the block before it", b.Height)
 	}
 	for _, c := range out.Confirmations() {
-		if e.alarm != nil {
+		if e.alarm != nil || c.Epoch == out.Epoch { // The block's own epoch is left to settleOwn.
 			break
 		}
 		if c.Epoch != e.oldest().number || len(e.pending) == 0 {
@@ -330,4 +330,17 @@ func (e *executor) finish(ctx context.Context, b *chain.Block) error {
 	}
 	e.pending[len(e.pending)-1].place(b)
 	return nil
+}
+
+// settleOwn follows finish, if the block's appendix has confirmed the epoch that the block closed.
+// Until then the block's escrow has paid what the executor still takes to be owed, so nothing may be shown.
+func (e *executor) settleOwn(b *chain.Block) {
+	out := &b.Outcome
+	if e.alarm != nil {
+		return
+	}
+	won := out.Confirmations()
+	e.confirm(won[len(won)-1].End)
+	e.pay(out.Epoch, e.sumUp(paidOut(out)[out.Epoch]))
+	e.reach(b)
 }

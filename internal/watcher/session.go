@@ -124,16 +124,20 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 			s.checkRepaid(*open, open.purchases[checked:], s.executor.live)
 		}
 	}
+	settled := b.Outcome.SettlesOwn()
+	if settled {
+		if err := s.finish(ctx, b); err != nil {
+			return err
+		}
+		s.executor.settleOwn(b)
+	}
 	s.followGame(b)
 	s.announcement.Follow(&b.Outcome)
-	if err := s.conclude(ctx); err != nil {
+	if err := s.conclude(ctx); err != nil || settled {
 		return err
 	}
-	if err := s.executor.finish(ctx, b); err != nil {
+	if err := s.finish(ctx, b); err != nil {
 		return err
-	}
-	if b.Outcome.Closed != nil {
-		s.checkClosed(s.executor.closed())
 	}
 	if b.Outcome.Closed != nil && s.executor.traced {
 		s.publish() // A feed waits for what the guest did at the epoch's end.
@@ -141,10 +145,18 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	return nil
 }
 
+func (s *session) finish(ctx context.Context, b *chain.Block) error {
+	err := s.executor.finish(ctx, b)
+	if err == nil && b.Outcome.Closed != nil {
+		s.checkClosed(s.executor.closed())
+	}
+	return err
+}
+
 // followGame keeps the claims on each pending epoch, and on one that the last block has closed.
 func (s *session) followGame(last *chain.Block) {
 	pending := slices.Clip(s.executor.pending)
-	if c := last.Outcome.Closed; c != nil && c.Epoch > s.executor.closed().number {
+	if c := last.Outcome.Closed; c != nil && c.Epoch > max(s.executor.closed().number, s.executor.confirmed.number) {
 		pending = append(pending, epoch{number: c.Epoch, closedAt: last.Height})
 	}
 	s.claims = s.claims.following(pending)

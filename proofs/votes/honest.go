@@ -42,12 +42,13 @@ type message struct {
 }
 
 type state struct {
-	epochs  [mostPending]epoch
-	pending int8
-	since   int8 // the ticks since the last close
-	spared  int8 // So many more counted ticks are spared, since there were rivals.
-	lieAge  int8 // the ticks for which a lone lie has stood; there is at most one under the truth
-	wary    bool // The wait after a restore is being served.
+	epochs   [mostPending]epoch
+	pending  int8
+	since    int8 // the ticks since the last close
+	spared   int8 // So many more counted ticks are spared, since there were rivals.
+	lieAge   int8 // the ticks for which a lone lie has stood; there is at most one under the truth
+	wary     bool // The wait after a restore is being served.
+	appended bool // An appendix has settled an epoch since the last tick, so the next may be a counted one.
 
 	voted    int8 // The ledger has the seat's votes on so many pending epochs.
 	behind   bool // It lacks the seat's vote on the last confirmed epoch.
@@ -218,6 +219,7 @@ func (h *honest) successors(s state, spent uint64) {
 	h.restore(s, spent)
 	h.handOver(s)
 	h.amend(s)
+	h.offer(s, spent)
 	try(h.send)
 	if h.without == "two slots for votes" {
 		try(h.sendStale)
@@ -264,7 +266,8 @@ func (h *honest) playGames(s state, spent uint64, try func(func(*state))) {
 }
 
 func (h *honest) tick(s state, spent uint64, lost, heard bool) {
-	counted := s.pending > 0
+	counted := s.pending > 0 || s.appended
+	s.appended = false
 	if heard {
 		if h.send(&s); s.sent.left == 1 {
 			h.arrive(&s)
@@ -281,7 +284,7 @@ func (h *honest) tick(s state, spent uint64, lost, heard bool) {
 			return
 		}
 	}
-	if counted {
+	if s.pending > 0 {
 		s.since = min(s.since+1, h.spacing)
 	}
 	for i := range s.pending {

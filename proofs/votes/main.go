@@ -64,7 +64,8 @@ func usual() (all []variant) {
 		"waiting for a successor's bucket", "a newcomer's veto on closed epochs", "a resigned seat's veto",
 		"sparing ticks with rivals", "sparing the ticks after a dispute",
 		"excusing a rekey", "excusing replaced votes", "excusing a newcomer", "emptying no bucket during a wait",
-		"filling when the wait runs out", "waiting until the next seat is timely", "filling at an amendment", "a slot apart for unchecked votes")
+		"filling when the wait runs out", "waiting until the next seat is timely", "filling at an amendment", "a slot apart for unchecked votes",
+		"refusing an appendix during a wait", "naming the inbox in a vote on an offer", "charging nothing for an offer")
 	plant("honest", checkHonest, sizes{budget: 2, move: 1, grace: 3, spacing: 2, pending: 3}, "time to contest a lie", "two slots for votes")
 	plant("honest", checkHonest, sizes{budget: 2, move: 1, grace: 2, spacing: 2, pending: 2}, "refilling in a dispute")
 	idle := sizes{budget: 4, move: 1, grace: 2, spacing: 6, pending: 1, idleTicksCount: true}

@@ -9,14 +9,14 @@ import (
 
 // line has the fields of every message that is read.
 type line struct {
-	Time                time.Time
-	Msg, Seat           string
-	Epoch, Closed, Paid uint64
-	Build, Commit, CPU  time.Duration
+	Time                      time.Time
+	Msg, Seat                 string
+	Epoch, Closed, Paid       uint64
+	Build, Offer, Commit, CPU time.Duration
 }
 
 // cut is when the leader began the block of which a line says "committed".
-func (l line) cut() time.Time { return l.Time.Add(-l.Build - l.Commit) }
+func (l line) cut() time.Time { return l.Time.Add(-l.Build - l.Offer - l.Commit) }
 
 // The steps of a validator's work on an epoch.
 const (
@@ -27,14 +27,21 @@ const (
 	steps
 )
 
-var stepOf = map[string]int{
-	"heard that an epoch is closed": heard, "has an epoch's inbox": fetched, "executed an epoch": executed, "holds a vote": voted,
-}
+// path is one way in which a vote comes about. It has the message that is logged for each step.
+type path [steps]string
+
+var (
+	byOffer = path{"heard an offer", "has an offer's messages", hasEnd, "holds a vote on an offer"}
+	byHead  = path{"heard that an epoch is closed", "has an epoch's inbox", hasEnd, "holds a vote"}
+)
+
+// A validator that has no preview of an epoch has its end only with its history.
+const hasEnd, hasHistory = "has an epoch's end", "executed an epoch"
 
 type event struct {
 	seat  string // It is empty in a validator's log.
 	epoch uint64
-	step  int
+	msg   string
 }
 
 // process is one log. Of each event it has the first line.
@@ -52,13 +59,12 @@ func readLog(name string, text []byte) process {
 		if json.Unmarshal(raw, &l) != nil {
 			continue
 		}
-		step, isStep := stepOf[l.Msg]
-		switch e := (event{l.Seat, l.Epoch, step}); {
+		switch e := (event{l.Seat, l.Epoch, l.Msg}); {
 		case l.Msg == "serving":
 			p.seat = l.Seat
 		case l.Msg == "committed":
 			p.blocks = append(p.blocks, l)
-		case isStep && p.events[e].Time.IsZero():
+		case l.Epoch > 0 && p.events[e].Time.IsZero():
 			p.events[e] = l
 		}
 	}
@@ -67,8 +73,9 @@ func readLog(name string, text []byte) process {
 
 // work is what one validator did for one epoch.
 type work struct {
-	name string
-	at   [steps]line
+	name    string
+	at      [steps]line
+	history line // It is zero if the validator made none.
 }
 
 // epoch is one that a single leader closed and paid.
@@ -79,16 +86,17 @@ type epoch struct {
 	missing         int    // So many others' did not.
 }
 
-func epochsOf(logs []process, from, to uint64) (epochs []epoch) {
+// epochsOf lists those in which some vote came by a path. Once an appendix has paid an epoch, no vote that comes by a head matters.
+func epochsOf(logs []process, by path, from, to uint64) (epochs []epoch) {
 	for _, leader := range logs {
 		for i := 1; i < len(leader.blocks); i++ {
 			number := leader.blocks[i].Closed
 			wait := slices.IndexFunc(leader.blocks[i:], func(b line) bool { return b.Paid >= number })
-			if number != leader.blocks[i-1].Closed+1 || number < from || number > to || wait < 0 {
+			if number != leader.blocks[i-1].Closed+1 || number < from || number > to || wait < 0 || wait == 0 && by == byHead {
 				continue
 			}
 			e := epoch{closing: leader.blocks[i], paying: leader.blocks[i+wait], blocks: wait}
-			if e.works, e.missing = worksOn(number, leader, logs); len(e.works) > 0 {
+			if e.works, e.missing = worksOn(number, by, leader, logs); len(e.works) > 0 {
 				epochs = append(epochs, e)
 			}
 		}
@@ -96,16 +104,21 @@ func epochsOf(logs []process, from, to uint64) (epochs []epoch) {
 	return epochs
 }
 
-func worksOn(number uint64, leader process, logs []process) (works []work, missing int) {
+func worksOn(number uint64, by path, leader process, logs []process) (works []work, missing int) {
 	for _, v := range logs {
 		if v.seat == "" {
 			continue
 		}
-		w := work{name: v.name}
+		w := work{name: v.name, history: v.events[event{"", number, hasHistory}]}
 		for step := range voted {
-			w.at[step] = v.events[event{"", number, step}]
+			w.at[step] = v.events[event{"", number, by[step]}]
 		}
-		w.at[voted] = leader.events[event{v.seat, number, voted}]
+		if end := &w.at[executed]; end.Time.IsZero() && by == byHead {
+			*end = w.history
+		} else if !end.Time.IsZero() && end.Time.Before(w.at[fetched].Time) { // It has the end from an offer that was missed.
+			*end = w.at[fetched]
+		}
+		w.at[voted] = leader.events[event{v.seat, number, by[voted]}]
 		if slices.ContainsFunc(w.at[:], func(l line) bool { return l.Time.IsZero() }) {
 			missing++
 			continue

@@ -31,10 +31,15 @@ func run(files []string, from, to uint64) error {
 		}
 		logs = append(logs, readLog(name, text))
 	}
-	epochs := epochsOf(logs, from, to)
-	if len(epochs) == 0 {
+	offered, committed := epochsOf(logs, byOffer, from, to), epochsOf(logs, byHead, from, to)
+	if len(offered)+len(committed) == 0 {
 		return fmt.Errorf("the %d logs show no epoch from its close to its payout; they need --log-level debug --log-format json", len(logs))
 	}
-	fmt.Print(report(epochs))
+	if len(offered) > 0 {
+		fmt.Print("## Votes on offers\n\n", report(offered), "\n")
+	}
+	if len(committed) > 0 {
+		fmt.Print("## Votes on committed epochs\n\n", report(committed))
+	}
 	return nil
 }

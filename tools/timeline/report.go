@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-var stepNames = [steps]string{"a validator hears of the close", "has the inbox", "has executed and hashed it", "the leader holds its vote"}
+var stepNames = [steps]string{"a validator hears of it", "has the inbox", "has the end", "the leader holds its vote"}
 
 // quantile is the least value that a share of them do not exceed.
 func quantile(values []time.Duration, share float64) time.Duration {
@@ -30,10 +30,10 @@ func typicalAndWorst(epochs []epoch, of func(epoch) time.Duration) string {
 	return fmt.Sprintf("%d (%d)", quantile(values, 0.5).Milliseconds(), slices.Max(values).Milliseconds())
 }
 
-// took is the length of one step. The first begins when the closing block is committed.
+// took is the length of one step. The first begins when the closing block is built, so by a head it includes the commit.
 func (e epoch) took(w work, step int) time.Duration {
 	if step == heard {
-		return w.at[heard].Time.Sub(e.closing.Time)
+		return w.at[heard].Time.Sub(e.closing.cut().Add(e.closing.Build))
 	}
 	return w.at[step].Time.Sub(w.at[step-1].Time)
 }
@@ -46,13 +46,12 @@ func (e epoch) split() (early, late []work) {
 }
 
 func report(epochs []epoch) string {
-	next, missing := 0, 0
+	paid, missing := map[int]int{}, 0
 	for _, e := range epochs {
-		if missing += e.missing; e.blocks == 1 {
-			next++
-		}
+		missing += e.missing
+		paid[e.blocks]++
 	}
-	return fmt.Sprintf("%d epochs, of which %d were paid in the block after their close. %d votes are missing.\n\n", len(epochs), next, missing) +
+	return fmt.Sprintf("%d epochs, of which %d were paid in the block that closed them, and %d in the next. %d votes are missing.\n\n", len(epochs), paid[0], paid[1], missing) +
 		finishes(epochs) + "\n" + causes(epochs)
 }
 
@@ -64,16 +63,21 @@ func finishes(epochs []epoch) string {
 		fmt.Fprintf(&b, "| %s | | | %s |\n", name, typicalAndWorst(epochs, func(e epoch) time.Duration { return at(e).Sub(e.closing.cut()) }))
 	}
 	leaders("it is built", func(e epoch) time.Time { return e.closing.cut().Add(e.closing.Build) })
+	leaders("the leader waits for its offer no more", func(e epoch) time.Time { return e.closing.Time.Add(-e.closing.Commit) })
 	leaders("it is committed and applied", func(e epoch) time.Time { return e.closing.Time })
-	for step, name := range stepNames {
+	validators := func(name string, at func(work) line) {
 		b.WriteString("| " + name + " |")
 		for _, share := range []float64{0.5, 0.9, 1} {
 			fmt.Fprintf(&b, " %s |", typicalAndWorst(epochs, func(e epoch) time.Duration {
-				return quantile(each(e.works, func(w work) time.Duration { return w.at[step].Time.Sub(e.closing.cut()) }), share)
+				return quantile(each(e.works, func(w work) time.Duration { return at(w).Time.Sub(e.closing.cut()) }), share)
 			}))
 		}
 		b.WriteString("\n")
 	}
+	for step, name := range stepNames {
+		validators(name, func(w work) line { return w.at[step] })
+	}
+	validators("has the history too, if it makes one", func(w work) line { return cmp.Or(w.history, w.at[executed]) })
 	leaders("the paying block is cut", func(e epoch) time.Time { return e.paying.cut() })
 	leaders("it is committed and applied", func(e epoch) time.Time { return e.paying.Time })
 	return b.String()

@@ -31,15 +31,30 @@ func TestTheReportNamesTheSlowValidatorAndItsStep(t *testing.T) {
 		}
 	}
 	leader += logged(4100, "committed", fmt.Sprintf(block, 8, 7))
-	got := report(epochsOf(append(logs, readLog("r", []byte(leader))), 1, 9))
+	got := report(epochsOf(append(logs, readLog("r", []byte(leader))), byHead, 1, 9))
 	for _, want := range []string{
-		"1 epochs, of which 1 were paid in the block after their close. 1 votes are missing.",
+		"1 epochs, of which 0 were paid in the block that closed them, and 1 in the next. 1 votes are missing.",
 		"| the leader holds its vote | 330 (330) | 330 (330) | 600 (600) |",
 		"| the paying block is cut | | | 2000 (2000) |",
 		"| has the inbox | 100.0 | 2.0 | 100.0 | 2.0 |",
-		"| has executed and hashed it | 30.0 | 30.0 | 300.0 | 300.0 |",
+		"| has the end | 30.0 | 30.0 | 300.0 | 300.0 |",
 		"- v4 was in 1 epochs.",
 	} {
+		if !strings.Contains(got, want) {
+			t.Errorf("it lacks %q:\n%s", want, got)
+		}
+	}
+}
+
+func TestAnEpochThatItsOwnBlockPaysIsReportedByItsOffer(t *testing.T) {
+	const block = `"build":10000000,"offer":140000000,"commit":50000000,"closed":%[1]d,"paid":%[1]d`
+	logs := []process{
+		readLog("r", []byte(logged(200, "committed", fmt.Sprintf(block, 6))+logged(2140, "holds a vote on an offer", `"epoch":7,"seat":"s"`)+logged(2200, "committed", fmt.Sprintf(block, 7)))),
+		readLog("v", []byte(logged(0, "serving", `"seat":"s"`)+logged(2060, "heard an offer", `"epoch":7`)+logged(2061, "has an offer's messages", `"epoch":7`)+
+			logged(2090, "has an epoch's end", `"epoch":7`)+logged(2500, "executed an epoch", `"epoch":7`))),
+	}
+	got := report(epochsOf(logs, byOffer, 1, 9))
+	for _, want := range []string{"of which 1 were paid in the block that closed them", "| has the end | 90 (90) |", "no more | | | 150 (150) |", "if it makes one | 500 (500) |"} {
 		if !strings.Contains(got, want) {
 			t.Errorf("it lacks %q:\n%s", want, got)
 		}

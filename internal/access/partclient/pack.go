@@ -90,6 +90,11 @@ func PackMessages(messages []byte) []byte {
 	if len(messages) < parts.PartMessages*abi.MessageSize {
 		return Shorten(messages)
 	}
+	return PackColumns(messages)
+}
+
+// PackColumns packs some thousands of messages at most.
+func PackColumns(messages []byte) []byte {
 	var kinds []byte
 	var tables [kindsOfMessage][]byte
 	for m := range slices.Chunk(messages, abi.MessageSize) {
@@ -114,15 +119,15 @@ func mixAccounts(messages []byte) []byte {
 	return messages
 }
 
-// unpackMessages appends the messages of a full part.
-func unpackMessages(to, packed []byte) ([]byte, error) {
-	kinds, ok := readColumn(&packed, parts.PartMessages)
+// UnpackColumns appends the messages that PackColumns was given, of which there were so many.
+func UnpackColumns(to, packed []byte, count int) ([]byte, error) {
+	kinds, ok := readColumn(&packed, count)
 	var tables [kindsOfMessage][]byte
 	for kind := range byte(kindsOfMessage) {
 		tables[kind] = make([]byte, bytes.Count(kinds, []byte{kind})*abi.MessageSize)
 		ok = ok && readColumns(tables[kind], &packed, abi.MessageSize)
 	}
-	if !ok || len(packed) > 0 || slices.Max(kinds) >= kindsOfMessage {
+	if !ok || len(packed) > 0 || count == 0 || slices.Max(kinds) >= kindsOfMessage {
 		return nil, parts.ErrFalse
 	}
 	to = slices.Grow(to, len(kinds)*abi.MessageSize)
@@ -148,7 +153,7 @@ func unpack(id parts.ID, packed []byte) (data []byte, err error) {
 	if !id.Full() {
 		return lengthen(slices.Clone(proof), rest, int(id.End()-id.First))
 	}
-	return unpackMessages(slices.Clone(proof), rest)
+	return UnpackColumns(slices.Clone(proof), rest, parts.PartMessages)
 }
 
 // Unpack is the inverse of Pack, and checks the part against its id.

@@ -17,6 +17,7 @@ const (
 	OfHead                    // The ledger after a block.
 	OfCall                    // The leader's work list.
 	OfReport                  // How far a replica has come with a call.
+	OfOffer                   // An epoch that the leader is about to commit, for seats that it cannot reach itself.
 )
 
 // Statement is a message that a replica has signed, so that anyone may pass it on.

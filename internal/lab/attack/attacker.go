@@ -60,6 +60,7 @@ type Attacker struct {
 	clock     *pace.Clock
 	retry     bool
 	executor  executor
+	offered   offered
 	changed   chan struct{} // there may be new orders
 
 	mu           sync.Mutex

@@ -55,7 +55,8 @@ func (s *seats) connect(w way) {
 	}
 	c := seat.New(seat.Config{
 		Secret: s.keys[w.signer].secret, Chain: s.chain, Authority: s.genesis.Authority, Ports: s.ports, Env: s.env,
-		Oracle: func(_ context.Context, q seatwire.Question) seatwire.Answer { return s.answer(w, q) },
+		Oracle:  func(_ context.Context, q seatwire.Question) seatwire.Answer { return s.answer(w, q) },
+		Preview: func(ctx context.Context, o seatwire.Offer) (chain.Vote, []chain.PayPage) { return s.preview(ctx, w, o) },
 	})
 	ctx, hangUp := context.WithCancel(s.ctx)
 	s.clients[w] = &seatClient{Client: c, hangUp: hangUp}

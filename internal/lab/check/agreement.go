@@ -25,7 +25,7 @@ func (m *model) lead(e chain.Entry) *breach {
 		return m.witness(e.Move)
 	case m.votes():
 		return m.leadVoting(e.Move)
-	case e.Move.Kind() == chain.KindTally, e.Move.Kind() == chain.KindSettlement:
+	case e.Move.Kind() == chain.KindTally, e.Move.Kind() == chain.KindSettlement, e.Move.Kind() == chain.KindAppendix:
 		return broke(IllegalMove, "the chain has no votes")
 	}
 	if roll, ok := e.Move.(chain.Roll); ok {

@@ -107,6 +107,10 @@ func (c *checker) splitEpochs() []*epoch {
 	for _, b := range c.blocks {
 		o, open := &b.Outcome, epochs[len(epochs)-1]
 		open.arrivals = append(open.arrivals, o.Messages)
+		if o.Closed != nil {
+			open.closed = b.Height
+			epochs = append(epochs, &epoch{number: open.number + 1, opened: b.Height + 1, terms: c.terms.of(open.number + 1)})
+		}
 		for _, won := range o.Confirmations() {
 			if confirmed < len(epochs)-1 {
 				epochs[confirmed].confirmed, epochs[confirmed].confirmation = b.Height, &won
@@ -117,10 +121,6 @@ func (c *checker) splitEpochs() []*epoch {
 			if page, ok := e.Move.(chain.PayPage); ok && page.Epoch-1 < uint64(len(epochs)) {
 				epochs[page.Epoch-1].lastPage = b.Height
 			}
-		}
-		if o.Closed != nil {
-			open.closed = b.Height
-			epochs = append(epochs, &epoch{number: open.number + 1, opened: b.Height + 1, terms: c.terms.of(open.number + 1)})
 		}
 	}
 	return epochs

@@ -52,7 +52,7 @@ func (m *model) late(s *seat) bool {
 
 // endBuckets refills or drains each bucket at a block's end, and counts absence and silence.
 func (m *model) endBuckets(tick bool) {
-	b, counted := bucketOf(m.played()), tick && m.unpaidAtStart
+	b, counted := bucketOf(m.played()), tick && m.counts
 	spared := m.contested() || counted && m.sparedTicks > 0
 	if m.contested() {
 		m.sparedTicks = b.shortGrace

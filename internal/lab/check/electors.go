@@ -30,7 +30,7 @@ func (c *checker) checkKept(all *budgets, b *chain.Block, m *model) {
 		clear(all.seats)
 		return
 	}
-	counted, shape, constants := b.Tick && m.unpaidAtStart, bucketOf(m.played()), m.played()
+	counted, shape, constants := b.Tick && m.counts, bucketOf(m.played()), m.played()
 	if counted {
 		all.counted++
 	}
@@ -82,7 +82,7 @@ func (c *checker) checkBroken(all silences, b *chain.Block, m *model) {
 			all[key] = &silence{playing: s.playing, missed: m.open.epoch}
 			continue
 		}
-		if b.Tick && m.unpaidAtStart && quiet.missed < b.Outcome.Epoch && !m.contested() && m.sparedTicks == 0 {
+		if b.Tick && m.counts && quiet.missed < b.Outcome.Epoch && !m.contested() && m.sparedTicks == 0 {
 			quiet.ticks++
 		}
 		won := slices.ContainsFunc(b.Outcome.Confirmations(), func(won chain.Confirmation) bool { return !won.Settled() && won.Epoch >= quiet.missed })

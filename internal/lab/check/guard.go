@@ -105,6 +105,19 @@ func (m *model) refillGuard() {
 	m.beginMove() // A notice asks whether the next block has room for a withdrawal.
 }
 
+func (m *model) letGo() {
+	m.kept = slices.DeleteFunc(m.kept, func(s keptState) bool {
+		votedSince := m.settledAt == m.height && m.outboxes[m.firstSettled-1].closed > s.supersededAt
+		return m.ticks >= s.untilTick || votedSince && m.height >= s.supersededAt+max(m.Window, m.played().Window)
+	})
+}
+
+func (m *model) noteOldestKept() {
+	if m.keptRecord = m.recorded; len(m.kept) > 0 {
+		m.keptRecord = m.kept[0].epoch
+	}
+}
+
 // rollRecords lets go of old states, makes the header's record, and picks the next target.
 func (m *model) rollRecords() {
 	window := max(m.Window, m.played().Window)
@@ -112,10 +125,7 @@ func (m *model) rollRecords() {
 		m.kept = append(m.kept, keptState{m.keptRecord, m.recordedAt, m.keptUntil})
 	}
 	m.keptUntil = 0
-	m.kept = slices.DeleteFunc(m.kept, func(s keptState) bool {
-		votedSince := m.settledAt == m.height && m.outboxes[m.firstSettled-1].closed > s.supersededAt
-		return m.ticks >= s.untilTick || votedSince && m.height >= s.supersededAt+window
-	})
+	m.letGo()
 	if m.recording != m.recorded {
 		m.kept = append(m.kept, keptState{m.recorded, m.height, m.ticks + window})
 		m.recorded, m.recordedAt = m.recording, m.height
@@ -123,9 +133,7 @@ func (m *model) rollRecords() {
 	if len(m.kept) > mostKept {
 		m.kept = m.kept[1:]
 	}
-	if m.keptRecord = m.recorded; len(m.kept) > 0 {
-		m.keptRecord = m.kept[0].epoch
-	}
+	m.noteOldestKept()
 	if m.target != m.recorded || m.paid() == m.recorded {
 		return
 	}

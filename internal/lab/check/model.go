@@ -27,8 +27,10 @@ type model struct {
 	// Of the block being replayed.
 	height, callSteps uint64
 	used              room
-	taken             int  // legal entries
-	unpaidAtStart     bool // so it is a counted tick, if it is a tick
+	taken             int // legal entries
+	unpaidAtStart     bool
+	counts            bool // It is a counted tick, if it is a tick.
+	ticking           bool // Its header says that it is a tick.
 	amended           bool // It has taken an amendment or a piece.
 	held              bool // It has taken a hold.
 	noticeAtStart     uint64
@@ -165,6 +167,7 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 // illegal, and passes it to refuse.
 func (m *model) step(entries []chain.Entry, tick bool, refuse func(chain.Entry, *breach)) chain.Outcome {
 	m.beginBlock()
+	m.ticking = tick
 	for _, e := range entries {
 		if b := m.take(e); b != nil {
 			refuse(e, b)
@@ -176,6 +179,7 @@ func (m *model) step(entries []chain.Entry, tick bool, refuse func(chain.Entry, 
 func (m *model) beginBlock() {
 	m.height, m.callSteps, m.used, m.told = m.height+1, 0, room{}, 0
 	m.taken, m.amended, m.unpaidAtStart = 0, false, m.paid() < m.open.epoch-1
+	m.counts = m.unpaidAtStart || m.outcome.Closed != nil
 	m.outcome = chain.Outcome{
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
 		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
@@ -186,7 +190,11 @@ func (m *model) beginBlock() {
 
 // take counts an entry against the block's room, legal or not, and applies it if it is legal.
 func (m *model) take(e chain.Entry) (b *breach) {
+	if m.inAppendix() {
+		b = m.refusedInAppendix(e.Move)
+	}
 	switch g := m.oldest(); {
+	case b != nil:
 	case g != nil && g.agreed != nil:
 		b = broke(WrongAgreement, "it follows the block's agreement")
 	case m.followsSettlement(e.Move.Kind()):
@@ -217,6 +225,18 @@ func (m *model) takeSlot(e chain.Entry) *breach {
 }
 
 func (m *model) endBlock(tick bool) chain.Outcome {
+	if m.inAppendix() {
+		m.endAppendix()
+	} else {
+		m.advance(tick)
+	}
+	m.endBooks()
+	m.outcome.Standing, m.outcome.Progress, m.outcome.Amended = m.standing(), m.progress(), m.amendments()
+	return m.outcome
+}
+
+// advance follows all of a block's entries but those of an appendix.
+func (m *model) advance(tick bool) {
 	m.endDebts()
 	if tick {
 		m.ticks++
@@ -230,7 +250,7 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 	if m.votes() {
 		m.endBuckets(tick)
 	}
-	m.endSeats(tick && m.unpaidAtStart)
+	m.endSeats(tick && m.counts)
 	m.payStipends()
 	for _, account := range slices.Sorted(maps.Keys(m.leaving)) {
 		began := m.height - min(m.height, m.UnbondBlocks)
@@ -257,10 +277,7 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 		m.turnBuckets()
 		m.turnTerms()
 	}
-	m.endBooks()
 	m.refillGuard()
-	m.outcome.Standing, m.outcome.Progress, m.outcome.Amended = m.standing(), m.progress(), m.amendments()
-	return m.outcome
 }
 
 func (m *model) scheduledClose() uint64 { return m.open.opened + m.EpochBlocks - 1 }
@@ -417,15 +434,18 @@ func (m *model) payPage(move chain.PayPage) *breach {
 		out.uncovered[move.Number] = due[0]
 		return nil
 	}
-	delete(out.uncovered, move.Number)
-	out.paid[move.Number] = m.height
 	short := map[chain.AssetNumber]bool{}
 	for asset, sum := range due {
 		if !ofDeposits {
 			sum = saturatingSum(sum, m.sumOfDebts(asset))
 		}
 		short[asset] = sum > *m.escrowOf(asset)-m.depositedAfter(move.Epoch, asset)
+		if short[asset] && m.inAppendix() {
+			return broke(Conservation, "page %d of epoch %d is in an appendix, and the escrow does not cover it", move.Number, move.Epoch)
+		}
 	}
+	delete(out.uncovered, move.Number)
+	out.paid[move.Number] = m.height
 	m.payOrOwe(payouts, refunds, short)
 	return nil
 }

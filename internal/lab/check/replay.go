@@ -65,7 +65,7 @@ func (c *checker) replay(m *model) replayed {
 		c.checkBalances(m, reads[b.Height])
 		c.checkKept(&spending, b, m)
 		c.checkBroken(quiet, b, m)
-		r.counted[b.Height] = b.Tick && m.unpaidAtStart
+		r.counted[b.Height] = b.Tick && m.counts
 		if r.observe(b, m, seats); r.DormantSeatsMax > 0 {
 			r.firstDormant = cmp.Or(r.firstDormant, b.Height)
 		}

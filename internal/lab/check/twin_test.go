@@ -139,7 +139,14 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	}
 	known := len(m.balances)
 	m.beginBlock()
+	appends := slices.ContainsFunc(entries, func(e chain.Entry) bool { return e.Move.Kind() == chain.KindAppendix })
+	if m.ticking = !appends || w.random.IntN(10) > 0; !m.ticking {
+		d.WithholdTick()
+	}
 	for _, e := range entries {
+		if e.Move.Kind() == chain.KindAppendix {
+			w.noteFree(known)
+		}
 		reason, before := try(d, e), m.used
 		if reason == chain.Duplicate && w.applied[e.ID(w.ledger.ID())] {
 			continue // the model leaves ids to indexMoves
@@ -152,14 +159,8 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 			w.applied[e.ID(w.ledger.ID())] = true
 		}
 	}
-	for key, index := range m.accounts {
-		if m.withdrawers[m.accounts[key]] {
-			w.lastFree[key] = m.period
-		} else if int(index) >= known {
-			w.lastFree[key] = m.period - 1
-		}
-	}
-	tick := w.random.IntN(10) > 0
+	w.noteFree(known)
+	tick := m.ticking && (appends || w.random.IntN(10) > 0)
 	if !tick {
 		d.WithholdTick()
 	}
@@ -470,4 +471,19 @@ func (w *twins) drawQuotes(sender chain.Key, amount uint64) (quotes []chain.Quot
 		quotes = append(quotes, q)
 	}
 	return quotes
+}
+
+// noteFree comes before a block's end, which may begin a new period. There were so many accounts before the block.
+func (w *twins) noteFree(known int) {
+	m := w.model
+	if m.inAppendix() {
+		return
+	}
+	for key, index := range m.accounts {
+		if m.withdrawers[m.accounts[key]] {
+			w.lastFree[key] = m.period
+		} else if int(index) >= known {
+			w.lastFree[key] = m.period - 1
+		}
+	}
 }

@@ -20,6 +20,8 @@ type voter struct {
 	talliedAt uint64            // the height of its last tally
 	excused   uint64            // No game of an epoch up to this one empties its bucket.
 	joining   bool
+
+	talliedBefore bool // That tally came before the appendix of its block.
 }
 
 // replaceEnds excuses the seat if it loses any of the ends that it had.
@@ -34,6 +36,7 @@ func (m *model) replaceEnds(v *voter, ends []chain.StateRoot) {
 type voting struct {
 	gamesAtStart []*game // of the block being replayed
 	settledAt    uint64  // the height of the last settlement
+	appendedAt   uint64  // the height of the last appendix
 	unsettled    bool    // The last block's entries left a settlement due.
 	keptRecord   uint64  // the epoch that was recorded before the newest one, for as long as it is kept
 	filledAt     uint64  // the height at which all buckets were last filled
@@ -45,12 +48,14 @@ func (m *model) votes() bool { return m.played().VoteTicks > 0 }
 
 // followsSettlement reports whether rule 4 keeps an entry out of the block.
 func (m *model) followsSettlement(kind chain.Kind) bool {
-	return m.settledAt == m.height && kind != chain.KindPayPage && kind != chain.KindSettlement
+	return m.settledAt == m.height && kind != chain.KindPayPage && kind != chain.KindSettlement && kind != chain.KindAppendix
 }
 
 // leadVoting applies a leader's entry while the played terms have votes.
 func (m *model) leadVoting(move chain.Move) *breach {
 	switch move := move.(type) {
+	case chain.Appendix:
+		return m.beginAppendix(move)
 	case chain.Tally:
 		return m.tally(move)
 	case chain.Settlement:
@@ -157,7 +162,7 @@ func (m *model) checkFit(v chain.Vote) *breach {
 // afterVote is a seat's votes once one that fits has been tallied.
 func (m *model) afterVote(v voter, vote chain.Vote) voter {
 	var ends []chain.StateRoot
-	v.talliedAt = m.height
+	v.talliedAt, v.talliedBefore = m.height, false
 	for i, said := range vote.Epochs {
 		if epoch := vote.First + uint64(i); epoch <= m.confirmed {
 			v.voted = max(v.voted, epoch)
@@ -188,7 +193,7 @@ func (m *model) tally(move chain.Tally) *breach {
 			return broke(WrongTally, "account %d has no seat, or is out of order", signer.Seat)
 		case !ed25519consensus.Verify(s.playing[:], statement, signer.Signature[:]):
 			return broke(WrongTally, "the playing key of account %d did not sign that", signer.Seat)
-		case s.talliedAt == m.height:
+		case s.talliedAt == m.height && !s.talliedBefore:
 			return broke(WrongTally, "account %d is in an earlier tally of the block", signer.Seat)
 		case m.reach(m.afterVote(s.voter, move.Vote)) <= m.reach(s.voter):
 			return broke(WrongTally, "account %d gains no reach by it", signer.Seat)

@@ -15,7 +15,8 @@ import (
 // voters are twins on a chain with votes, and the blocks that they have made.
 type voters struct {
 	*twins
-	moods map[chain.Account]int
+	moods   map[chain.Account]int
+	appends bool // Half of the blocks have an appendix.
 }
 
 // The moods of a seat, each of which lasts for a while.
@@ -38,7 +39,7 @@ func newVoters(t *testing.T, seed uint64, fromGenesis bool) *voters {
 	if !fromGenesis {
 		c.Rules, c.VoteTicks = 4, 0
 	}
-	w := &voters{newTwins(s, seed), map[chain.Account]int{}}
+	w := &voters{newTwins(s, seed), map[chain.Account]int{}, false}
 	w.sound = true
 	return w
 }
@@ -142,6 +143,9 @@ func (w *voters) drawBlock(amending bool) (entries []chain.Entry) {
 				entries = append(entries, w.entry(key(bob), page))
 			}
 		}
+	}
+	if w.appends && seldom(2) {
+		entries = w.drawAppendix(entries, accounts)
 	}
 	if g := m.oldest(); g != nil && (!m.votes() || seldom(20)) {
 		lead(w.drawAgreement(g, people))
@@ -339,7 +343,7 @@ func TestAnHonestSeatMayRunLowOnlyBeyondItsBudgets(t *testing.T) {
 		c := emptyChain(300, record.Note{})
 		c.constants.Rules, c.constants.VoteTicks, c.absent = 5, 30, heights{}
 		s := new(seat)
-		m := &model{Constants: c.constants, terms: enactments{{}}, open: inbox{epoch: 2}, unpaidAtStart: true, seats: map[chain.Key]*seat{key(honest): s}}
+		m := &model{Constants: c.constants, terms: enactments{{}}, open: inbox{epoch: 2}, counts: true, seats: map[chain.Key]*seat{key(honest): s}}
 		all := budgets{seats: map[chain.Key]*budget{}}
 		for _, b := range c.blocks {
 			c.absent[b.Height] = b.Height > 1 && b.Height <= faults+1

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -61,6 +63,13 @@ func (g gate) admitsVote() bool {
 	}
 	g.censorship.withhold()
 	return false
+}
+
+// admitsReply stops a vote on an offer as any other is stopped. It also stops one on an epoch that is to be attacked,
+// since liars whose buckets are empty could otherwise never make their claims.
+func (g gate) admitsReply(reply seatwire.Reply) bool {
+	tally, votes := chain.ReadMove(wire.NewReader(reply)).(chain.Tally)
+	return !votes || !g.attack.Attacks(tally.Vote.First) && g.admitsVote()
 }
 
 // nextChange is closed when a censor may next have changed its mind.

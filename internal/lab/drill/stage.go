@@ -203,13 +203,17 @@ func (s *stage) layOut(g gate) error {
 	}
 	s.taps = newTaps(g)
 	layout.Route = func(from, to setup.Listing, addr string) (_ string, err error) {
-		if r := slices.Index(layout.SeatPorts, addr); r >= 0 && needsTaps(s.Scenario) {
+		r := slices.Index(layout.SeatPorts, addr)
+		if r < 0 {
+			return s.link(from.Name, to.Name, addr)
+		}
+		if needsTaps(s.Scenario) {
 			addr, err = s.taps.open(slices.Index(layout.Validators, from.API), r)
 			if err != nil {
 				return "", err
 			}
 		}
-		return s.link(from.Name, to.Name, addr)
+		return s.seatLink(from.Name, to.Name, addr)
 	}
 	if err := s.secure(); err != nil {
 		return err
@@ -229,7 +233,7 @@ func (s *stage) layOut(g gate) error {
 	}
 	for _, node := range s.cluster.Replicas {
 		public, publicErr := s.link(clients, node.Name, node.API)
-		seatPort, seatErr := s.link(clients, node.Name, node.SeatPort)
+		seatPort, seatErr := s.seatLink(clients, node.Name, node.SeatPort)
 		if err := errors.Join(publicErr, seatErr); err != nil {
 			return err
 		}
@@ -358,4 +362,12 @@ func (s *stage) shareCores() error {
 	}
 	s.onClose(func() { _ = process.Confine(all) }) // they were ours a moment ago
 	return process.Confine(all[:len(all)-taken])
+}
+
+// seatLink is a link to a replica's port for seats, which may be far away.
+func (s *stage) seatLink(from, to, addr string) (string, error) {
+	if trip := time.Duration(s.Validators.RoundTrip); trip > 0 {
+		return s.network.FarLink(from, to, addr, trip/2)
+	}
+	return s.link(from, to, addr)
 }

@@ -74,15 +74,15 @@ func (d *director) follow(b *chain.Block) (own int) {
 			d.sawPaid(m)
 		}
 	}
-	for _, p := range o.Payouts {
-		d.unpaid[p.Epoch]--
-	}
 	d.inbox = uint64(o.FirstMessage) + uint64(len(o.Messages))
 	for _, won := range o.Confirmations() {
 		d.confirmed = won.Epoch
 	}
 	if o.Closed != nil {
 		d.unpaid[o.Closed.Epoch], d.inbox = int(o.Closed.Withdrawals), 0
+	}
+	for _, p := range o.Payouts {
+		d.unpaid[p.Epoch]--
 	}
 	d.calendar.follow(b)
 	return own

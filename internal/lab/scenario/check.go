@@ -31,6 +31,9 @@ func (s *Scenario) checkAttacks(d *document) error {
 	if s.Validators.Twins && s.Validators.Honest != 2 {
 		return d.errorf("validators.twins", "needs honest = 2")
 	}
+	if s.Validators.RoundTrip < 0 {
+		return d.errorf("validators.round_trip_s", "must not be negative")
+	}
 	if s.Validators.HonestCores == 0 {
 		return d.errorf("validators.honest_cores", "must be 1 or more")
 	}

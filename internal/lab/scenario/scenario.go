@@ -87,6 +87,8 @@ type Validators struct {
 	Dishonest   int  `toml:"dishonest"`
 	Watchers    int  `toml:"watchers"` // a drill runs one even if this is 0
 	Twins       bool `toml:"twins"`    // the two honest ones share a seat and its key
+
+	RoundTrip chain.Duration `toml:"round_trip_s"` // from every seat to every replica
 }
 
 // HonestSeats is how many seats the honest validators have.

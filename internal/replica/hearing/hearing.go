@@ -15,6 +15,7 @@
 //	turn.go    what a seat is asked, and in which order (seat.go: on which connection)
 //	pool.go    which answers count, and the rule for claims
 //	vote.go    how votes are pooled (early.go: which pages the leader asks for ahead of a settlement)
+//	offer.go   how the leader gets the votes on a block before it commits that
 //	backing.go which nodes a line backs, while epochs close and are confirmed
 //	presence.go which seats a roll may list (endorse.go: whose signatures an agreement has)
 //	clock.go   which time counts

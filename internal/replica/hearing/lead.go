@@ -51,6 +51,9 @@ type lead struct {
 	queue []*pooled // These are yet to be offered to a block. They are oldest first.
 	early earlyPages
 
+	offering *offering // It is nil unless the last offer was sent.
+	misses   int       // So many offers in a row have failed, before that one.
+
 	present  Presence // Reports have named these since the last cut.
 	begun    bool     // A block of this term has been cut.
 	answered bool     // A majority has reported on some call of this term.

@@ -81,6 +81,10 @@ func (h *Hearer) wanted(seat chain.Key, name chain.Name) (worklist.Slot, bool) {
 
 // TakeMove takes a move that a peer has flooded. One of another term is dropped, since its sender is about to drop it too.
 func (h *Hearer) TakeMove(m Move, source uint8) {
+	if vote, ok := m.Move.(chain.Tally); ok && m.Call.Height == noCall {
+		h.takeOfferedVote(m.Seat, vote)
+		return
+	}
 	name := chain.NameOf(m.Move)
 	if h.call == nil || m.Call.Term != h.call.Term || bySeat(name.Kind) && m.Call != h.call.CallID {
 		return

@@ -57,6 +57,8 @@ type Line struct {
 	owed      int     // Their largest answers take this many bytes in frames.
 	missed    bool    // Its next head is to say so.
 
+	reply owedReply // See offer.go.
+
 	// It is yet to be asked for these pages, if its seat's turn lists it; see early.go.
 	early      []uint32
 	earlyOwing int
@@ -205,7 +207,19 @@ func (l *Line) Expects() int {
 
 // Room is how many bytes of frames the line may have on their way: all that it owes, and a backing or two.
 func (l *Line) Room() int {
-	return l.owed + min(l.backings, 2)*seatwire.FramedSize(seatwire.MaxBackingSize)
+	room := l.owed + min(l.backings, 2)*seatwire.FramedSize(seatwire.MaxBackingSize)
+	if l.reply.due {
+		room += (l.reply.pages + 1) * seatwire.FramedSize(chain.MaxMoveSize)
+	}
+	return room
+}
+
+// LongestFrame is the length of the longest body that the line may send next.
+func (l *Line) LongestFrame() int {
+	if l.reply.due {
+		return max(seatwire.MaxBackingSize, l.Expects(), chain.MaxMoveSize)
+	}
+	return max(seatwire.MaxBackingSize, l.Expects())
 }
 
 // overdue reports whether a line owes an answer from before the last round. It is then asked

@@ -48,6 +48,7 @@ func (l *Leader) Run(ctx context.Context) error {
 		heard := witnesses.Cut()
 		lane.Tick = lane.Tick && schedule.mayTick(now)
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(schedule.next()), 0).Seconds())
+		until := offerEnds(schedule.next(), l.BlockTime)
 		schedule.advance(now)
 		l.pool.EndWith(func(d *ledger.Draft) {
 			refused = l.tally(d, lane.Votes) || refused
@@ -58,7 +59,7 @@ func (l *Leader) Run(ctx context.Context) error {
 		err := l.commitBlock(ctx, now, func(d *ledger.Draft) {
 			l.begin(d, lane, heard)
 			refused = l.place(d, lane)
-		})
+		}, func(b *chain.Block) *chain.Block { return l.offer(ctx, term, lane, b, until) })
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
@@ -39,6 +40,7 @@ type Config struct {
 // Metrics are updated for each block.
 type Metrics struct {
 	DelaySeconds, BuildSeconds, CommitSeconds prometheus.Observer
+	AcceptedSeconds, MissedSeconds            prometheus.Observer // These time the offers.
 	PoolMoves                                 prometheus.Gauge
 }
 
@@ -123,7 +125,7 @@ func (l *Leader) tidy() <-chan struct{} {
 }
 
 // commitBlock returns once the block is applied. Its answers leave meanwhile, as soon as a majority has it on disk.
-func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) error {
+func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft), offer func(*chain.Block) *chain.Block) error {
 	blockTime := start
 	if l.Applied.HasKernel() {
 		blockTime = l.Now(ctx)
@@ -136,9 +138,11 @@ func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	b, answers := l.pool.Build(rules, blockTime.UnixMilli(), placeLane)
 	l.Room.Spend(b.Height, ration, l.pool.RationLeft())
 	l.Applied.Unlock()
-	data := l.pool.Rates().Prefix(applied.Proposal(b))
 	built := time.Now()
 	l.Metrics.BuildSeconds.Observe(built.Sub(start).Seconds())
+	b = offer(b)
+	offered := time.Now()
+	data := l.pool.Rates().Prefix(applied.Proposal(b))
 
 	answers, l.refused = append(answers, l.refused...), nil
 	var answering sync.WaitGroup
@@ -149,12 +153,12 @@ func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	if err := l.Member.Propose(ctx, l.term, data); err != nil {
 		return err
 	}
-	l.Metrics.CommitSeconds.Observe(time.Since(built).Seconds())
+	l.Metrics.CommitSeconds.Observe(time.Since(offered).Seconds())
 	l.Metrics.PoolMoves.Set(float64(l.pool.Len()))
 	var closed, paid uint64
 	l.Applied.Look(func(rules *ledger.Ledger) { closed, paid = rules.OpenEpoch()-1, rules.PaidEpoch() })
 	l.Log.Debug("committed", "height", b.Height, "closed", closed, "paid", paid, "moves", len(b.Entries), "answered", len(answers),
-		"bytes", len(data), "build", built.Sub(start), "commit", time.Since(built))
+		"bytes", len(data), "build", built.Sub(start), "offer", offered.Sub(built), "commit", time.Since(offered))
 	return nil
 }
 

@@ -68,7 +68,7 @@ func (m *Mesh) Publish(kind Kind, body []byte) {
 	}
 }
 
-func knownTopic(t place.Topic) bool { return place.OfSeats <= t && t <= place.OfReport }
+func knownTopic(t place.Topic) bool { return place.OfSeats <= t && t <= place.OfOffer }
 
 // sign posts a statement of this replica's. The caller holds the lock, so serials are posted in their order.
 func (m *Mesh) sign(topic place.Topic, body []byte, at time.Time) {

@@ -60,6 +60,7 @@ const (
 	Head        = Kind(place.OfHead)
 	Call        = Kind(place.OfCall)
 	Report      = Kind(place.OfReport)
+	Offer       = Kind(place.OfOffer)
 	Move   Kind = 64
 )
 
@@ -129,7 +130,7 @@ func (m *Mesh) Serve(ctx context.Context, from uint8, conn net.Conn) {
 	}
 }
 
-// Take returns the calls, the reports and the moves that have come since it was last called, in that order.
+// Take returns the calls, the reports, the offers and the moves that have come since it was last called, in that order.
 // Those include this replica's own calls and reports. Of each signer's it has only the newest.
 func (m *Mesh) Take() []Message {
 	roster := m.config.Roster()
@@ -137,7 +138,7 @@ func (m *Mesh) Take() []Message {
 	defer m.mu.Unlock()
 	var taken []Message
 	for _, p := range m.board.inOrder(roster) {
-		if !p.taken && (p.Kind == Call || p.Kind == Report) {
+		if !p.taken && (p.Kind == Call || p.Kind == Report || p.Kind == Offer) {
 			taken, p.taken = append(taken, p.Message), true
 		}
 	}

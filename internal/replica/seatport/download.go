@@ -74,7 +74,7 @@ func (l *loop) serveDownloads(gap time.Duration) {
 	if l.Strangers != nil {
 		l.loan.follow(l.LinkRate, l.Strangers(), gap)
 	}
-	each := shareOf(l.LinkRate*seatwire.DownloadPercent/100, l.loan.rate, l.timing, gap, l.sentBytes, max(downloading, 1), l.committing)
+	each := shareOf(l.LinkRate*seatwire.DownloadPercent/100, l.loan.rate, l.timing, gap, l.sentBytes, max(downloading, 1), l.committing && l.awaiting == nil)
 	for _, s := range l.seats {
 		s.allowance.grant(each)
 		busy := s.busyConnections()

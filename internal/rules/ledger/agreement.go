@@ -32,7 +32,9 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 	if v.Played().Voting() {
 		switch m := move.(type) {
 		case chain.Appendix:
-			return checkAppendix(v)
+			if m.Height == v.Height()+1 {
+				return checkAppendix(v)
+			}
 		case chain.Tally:
 			return checkTally(v, used, m)
 		case chain.Settlement:

@@ -8,7 +8,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 )
 
-var appendix = chain.Entry{Move: chain.Appendix{}}
+func (w *world) appendix() chain.Entry {
+	return chain.Entry{Move: chain.Appendix{Height: w.Height() + 1}}
+}
 
 // offered is a vote on the open epoch, as a block with some entries would close it.
 func (w *world) offered(s story, entries ...chain.Entry) chain.Vote {
@@ -25,14 +27,14 @@ func (w *world) offered(s story, entries ...chain.Entry) chain.Vote {
 func (w *world) settleAtOnce(voters ...chain.Account) {
 	w.t.Helper()
 	transfer, truth := w.transfer(), anyStory('t')
-	w.last(chain.OK, transfer, appendix, w.tally(w.offered(truth, transfer), voters...), settles(w.OpenEpoch(), truth))
+	w.last(chain.OK, transfer, w.appendix(), w.tally(w.offered(truth, transfer), voters...), settles(w.OpenEpoch(), truth))
 }
 
 func TestOneBlockSavesAndSettlesAndPays(t *testing.T) {
 	w := newWorld(t, voting())
 	truth, page := outbox(1, accepted(1, 1))
 	request := w.entry(alice, chain.Withdraw{To: bob, Amount: 1})
-	b := w.last(chain.Duplicate, request, appendix, w.tally(w.offered(truth, request), honestSeat, liarSeat), settles(1, truth), w.entry(stranger, page), w.entry(stranger, page))
+	b := w.last(chain.Duplicate, request, w.appendix(), w.tally(w.offered(truth, request), honestSeat, liarSeat), settles(1, truth), w.entry(stranger, page), w.entry(stranger, page))
 	earlier, own := b.Outcome.SplitPayouts()
 	if !b.Tick || !b.Outcome.SettlesOwn() || len(earlier) != 0 || len(own) != 1 || w.balance(bob) != funds+1 || b.Outcome.Progress.Paid != 1 {
 		t.Fatalf("bob has %d after %+v", w.balance(bob), b.Outcome)
@@ -50,7 +52,7 @@ func TestOneBlockSettlesTheLastEpochAndItsOwn(t *testing.T) {
 	plain := d.BuildAndUndo()
 	inputs := chain.InputsDigest(chain.Hash(w.ID()), plain.Outcome.Closed.Inbox)
 	vote := chain.Vote{First: 2, Start: truth.end, Epochs: []chain.VotedEpoch{{Inputs: inputs, End: anyStory('u').end}}}
-	more := []chain.Entry{appendix, w.tally(vote, honestSeat, liarSeat), settles(2, anyStory('u'))}
+	more := []chain.Entry{w.appendix(), w.tally(vote, honestSeat, liarSeat), settles(2, anyStory('u'))}
 	add := func(d *ledger.Draft) {
 		for _, e := range more {
 			_ = d.Lead(e.Move) // The blocks are compared.
@@ -75,7 +77,7 @@ func TestAnAppendixTakesOnlyWhatConcernsItsOwnEpoch(t *testing.T) {
 		"a message":                          {chain.Busy, func(w *world, _ chain.Vote) chain.Entry { return w.transfer() }},
 		"a claim":                            {chain.Busy, func(w *world, _ chain.Vote) chain.Entry { return w.entry(liar, anyStory('x').claim(1)) }},
 		"a restore":                          {chain.Busy, func(w *world, _ chain.Vote) chain.Entry { return restored(w) }},
-		"another":                            {chain.Busy, func(*world, chain.Vote) chain.Entry { return appendix }},
+		"another":                            {chain.Busy, func(w *world, _ chain.Vote) chain.Entry { return w.appendix() }},
 		"a settlement that lacks an elector": {chain.Early, func(*world, chain.Vote) chain.Entry { return settles(1, truth) }},
 		"a vote on a lost offer": {chain.BadProof, func(w *world, _ chain.Vote) chain.Entry {
 			return w.tally(w.offered(truth, w.transfer(), w.transfer()), honestSeat)
@@ -86,45 +88,45 @@ func TestAnAppendixTakesOnlyWhatConcernsItsOwnEpoch(t *testing.T) {
 			w := newWorld(t, voting())
 			transfer := w.transfer()
 			vote := w.offered(truth, transfer)
-			w.last(c.want, transfer, appendix, w.tally(vote, liarSeat), c.entry(w, vote))
+			w.last(c.want, transfer, w.appendix(), w.tally(vote, liarSeat), c.entry(w, vote))
 		})
 	}
 }
 
 func TestAnAppendixLeavesOlderEpochsAlone(t *testing.T) {
 	w, truth := pending(t, voting(), 1), anyStory('t')
-	w.last(chain.Early, appendix, w.votes(truth, honestSeat, liarSeat))
-	w.last(chain.Early, w.votes(truth, honestSeat, liarSeat), appendix, settles(1, truth))
+	w.last(chain.Early, w.appendix(), w.votes(truth, honestSeat, liarSeat))
+	w.last(chain.Early, w.votes(truth, honestSeat, liarSeat), w.appendix(), settles(1, truth))
 
 	w = newWorld(t, beforeVotes())
-	w.last(chain.Malformed, w.transfer(), appendix)
+	w.last(chain.Malformed, w.transfer(), w.appendix())
 }
 
 func TestAnAppendixGoesByTheKeysOfItsBlocksEnd(t *testing.T) {
 	w := newWorld(t, voting())
 	transfer := w.transfer()
-	w.last(chain.BadSignature, transfer, w.entry(honest, chain.Rekey{Key: playing(9)}), appendix, w.tally(w.offered(anyStory('t'), transfer), honestSeat))
+	w.last(chain.BadSignature, transfer, w.entry(honest, chain.Rekey{Key: playing(9)}), w.appendix(), w.tally(w.offered(anyStory('t'), transfer), honestSeat))
 }
 
 func TestNoAppendixComesInTheWaitAfterARestore(t *testing.T) {
 	w := pending(t, voting(), 1)
-	w.last(chain.Early, restored(w), w.transfer(), appendix)
+	w.last(chain.Early, restored(w), w.transfer(), w.appendix())
 	for w.WaryTicks() > 0 {
-		w.last(chain.Early, w.transfer(), appendix)
+		w.last(chain.Early, w.transfer(), w.appendix())
 	}
-	w.last(chain.OK, w.transfer(), appendix)
+	w.last(chain.OK, w.transfer(), w.appendix())
 }
 
 func TestAPageThatWouldBeADebtWaitsForTheNextBlock(t *testing.T) {
 	w := newWorld(t, voting())
 	truth, page := outbox(1, accepted(1, 2*supply))
 	request := w.entry(alice, chain.Withdraw{To: bob, Amount: 1})
-	w.last(chain.Early, request, appendix, w.tally(w.offered(truth, request), honestSeat, liarSeat), settles(1, truth), w.entry(stranger, page))
+	w.last(chain.Early, request, w.appendix(), w.tally(w.offered(truth, request), honestSeat, liarSeat), settles(1, truth), w.entry(stranger, page))
 	if w.expect(chain.OK, honest, page); !w.InDebt() {
 		t.Fatal("the page is no debt")
 	}
 	transfer := w.transfer()
-	w.last(chain.Early, transfer, appendix, w.tally(w.offered(truth, transfer), honestSeat))
+	w.last(chain.Early, transfer, w.appendix(), w.tally(w.offered(truth, transfer), honestSeat))
 }
 
 func TestPagesInAnAppendixNeverFillTheLane(t *testing.T) {
@@ -134,7 +136,7 @@ func TestPagesInAnAppendixNeverFillTheLane(t *testing.T) {
 	truth := anyStory('t')
 	claim := w.entry(honest, truth.claim(1))
 	d := w.Draft(0)
-	_, _ = d.Try(claim), d.Lead(chain.Appendix{})
+	_, _ = d.Try(claim), d.Lead(w.appendix().Move)
 	d.UseLane(2)
 	if _, page := outbox(1); d.Try(w.entry(stranger, page)) != chain.Busy {
 		t.Error("a page may take the lane's last place")

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
@@ -61,7 +63,9 @@ func (d *Draft) settle(m chain.Settlement) {
 		d.freeBond(claimAt{l.rootID(), 0})
 	}
 	d.used.settled, e.End = true, m.End
-	d.confirmEnd(e, serial)
+	if d.confirmEnd(e, serial); d.used.appendix { // The block has dealt with its records already.
+		l.superseded = slices.DeleteFunc(slices.Clone(l.superseded), d.isAbandoned)
+	}
 }
 
 // Settled reports whether votes confirmed the epoch. It then has no span and no claimant.

@@ -68,7 +68,11 @@ func newMirror(status *api.StatusResponse, epoch *api.Epoch) (*mirror, error) {
 		from: epoch.Closed, closed: epoch.Closed, present: cmp.Or(epoch.Confirmed, status.Height), height: epoch.Closed, start: closed.Start,
 	}
 	m.branch = m.newBranch(m.epoch, m.start)
-	return m, nil
+	if epoch.Confirmed == epoch.Closed { // The appendix of the block that closed it has settled it, so it never had a game.
+		m.confirmed = &chain.Confirmation{Epoch: m.epoch}
+		err = m.confirmed.End.UnmarshalText([]byte(epoch.End))
+	}
+	return m, err
 }
 
 func (m *mirror) newBranch(id uint64, start chain.StateRoot) *branch {

@@ -1,0 +1,54 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+// drawAppendix follows some entries with votes on the open epoch, as those would close it, and with its settlement and its pages.
+func (w *voters) drawAppendix(entries []chain.Entry, accounts []chain.Account) []chain.Entry {
+	d := w.ledger.Draft(0)
+	for _, e := range entries {
+		try(d, e)
+	}
+	closed := d.BuildAndUndo().Outcome.Closed
+	entries = append(entries, chain.Entry{Move: chain.Appendix{Height: w.model.height + 1 + uint64(w.random.IntN(30)/29)}})
+	if closed == nil {
+		return entries
+	}
+	truth, seats := w.outbox(closed.Epoch, 0), w.model.seatsByAccount()
+	said := chain.VotedEpoch{Inputs: chain.InputsDigest(w.model.termsName(closed.Epoch), closed.Inbox), End: truth.claim.End}
+	vote := chain.Vote{First: closed.Epoch, Start: closed.Start, Epochs: []chain.VotedEpoch{said}}
+	for _, account := range accounts {
+		if w.moods[account] != silent {
+			signer := chain.Signer{Seat: account, Signature: vote.Sign(w.model.id, secret(slices.Index(keys[:], seats[account].playing)))}
+			entries = append(entries, chain.Entry{Move: chain.Tally{Vote: vote, Signers: []chain.Signer{signer}}})
+		}
+	}
+	page := truth.pages[0]
+	page.Epoch = closed.Epoch
+	return append(entries, chain.Entry{Move: chain.Settlement{Epoch: closed.Epoch, End: said.End}}, w.entry(key(bob), page))
+}
+
+func TestTheModelAndTheLedgerTakeTheSameAppendices(t *testing.T) {
+	seen, seeds := sightings{}, uint64(6)
+	if needs.Long() {
+		seeds = 120
+	}
+	for seed := range seeds {
+		w := newVoters(t, seed, seed%3 < 2)
+		w.appends = true
+		for m := w.model; m.height < 400; {
+			o := w.offer(w.drawBlock(seed%3 > 0))
+			w.compareVoters()
+			seen.add("an appendix that settles nothing", m.inAppendix() && !o.SettlesOwn())
+			seen.add("a settlement in an appendix", o.SettlesOwn())
+			seen.add("an earlier epoch too", o.SettlesOwn() && len(o.AlsoConfirmed) > 0)
+			seen.add("a payout in an appendix", m.paid() == o.Epoch && o.Closed.Withdrawals > 0)
+		}
+	}
+	seen.want(t, 3)
+}
