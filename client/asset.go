@@ -23,6 +23,9 @@ func (c *Client) Asset(ctx context.Context, name string) (*api.Asset, error) {
 	if name == "" {
 		return nil, errors.New("the asset's name is empty; give a symbol or an id")
 	}
+	if new(chain.AssetID).UnmarshalText([]byte(name)) != nil {
+		name = strings.ToUpper(name) // Every symbol is in capitals.
+	}
 	answer, err := query(ctx, c, api.LedgerClient.Assets, &api.AssetsRequest{Asset: name})
 	if err != nil {
 		return nil, err
@@ -37,7 +40,7 @@ func (c *Client) Asset(ctx context.Context, name string) (*api.Asset, error) {
 
 // Denomination is Asset for a caller who needs only to read, write and send its sums. For dollars it asks nobody.
 func (c *Client) Denomination(ctx context.Context, name string) (chain.Denomination, error) {
-	if name == chain.DollarSymbol {
+	if strings.EqualFold(name, chain.DollarSymbol) {
 		return chain.Denomination{}, nil
 	}
 	a, err := c.Asset(ctx, name)

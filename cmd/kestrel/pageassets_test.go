@@ -31,6 +31,7 @@ func (b browser) choose(list, label string) {
 func TestTheWalletPageMovesAnotherAssetForAUserWhoHasNoDollars(t *testing.T) {
 	term, b, site := openWithAssets(t)
 	b.visit(site + "/wallet")
+	b.see("Make a new key")
 	b.click("Make a new key")
 	b.see("Your account opens when")
 	b.choose("#asset", "JPY")

@@ -236,7 +236,7 @@ export class Client {
   /** Finds a listed asset, or dollars, by its symbol or its id. Its `denomination` serves `parseAmount`, `formatAmount` and `sumOf`. */
   async asset(name: string, options?: CallOptions): Promise<Asset & { denomination: Denomination }> {
     if (typeof name !== 'string' || name === '') throw new TypeError("an asset's name is its symbol or its id");
-    const { assets } = await this.ledger.assets({ asset: name }, options);
+    const { assets } = await this.ledger.assets({ asset: name.length === 64 ? name : name.toUpperCase() }, options);
     const found = assets.find(({ denomination }) => denomination && isAssetNamed(denomination, name));
     if (!found) throw new RangeError(`no asset ${JSON.stringify(name)} is listed on this chain`);
     return { ...found, denomination: found.denomination! };

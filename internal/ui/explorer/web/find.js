@@ -142,6 +142,7 @@ function standing(w, verdict) {
 }
 
 function account({ account, purses, withdrawals: { withdrawals, more, floor }, verdicts, feed, voters, in_kestrel: inKestrel }) {
+  const inWhat = purses ? ' in dollars' : '';
   const held = of => amountIn(account.asset, heldOf(of));
   const unsettled = withdrawals.filter(w => !w.settled && !w.sale);
   const tally = (accepted, one, many) => {
@@ -158,11 +159,11 @@ function account({ account, purses, withdrawals: { withdrawals, more, floor }, v
     account.asset ? lead(`Account ${number(account.index)}, in ${account.asset.symbol}`, ['It belongs to ', findLink(account.key), ', whose page has its dollars and its fees.'])
       : lead(`Account ${number(account.index)}`, h('span.hex', account.key)),
     h('div.pair',
-      card('Withdrawals',
+      card(`Withdrawals${inWhat}`,
         h('p', !rows.length ? (floor > 1 ? 'None is listed.' : 'It has sent none.') : waiting || 'All are settled.', more && ` These are the last ${rows.length}.`,
           !more && floor > 1 && ` Any from before block ${number(floor)} are pruned.`),
         h('ul.rows', rows)),
-      card('Balances', facts([
+      card(`Balances${inWhat}`, facts([
         ['On the ledger', held(account)],
         inKestrel && [inKestrel.epoch > 0 ? `In Kestrel, after epoch ${inKestrel.epoch}` : 'In Kestrel, at genesis', held(inKestrel)],
         inKestrel?.unconfirmed && ['In Kestrel now (unconfirmed)', held(inKestrel.unconfirmed)],
@@ -174,7 +175,7 @@ function account({ account, purses, withdrawals: { withdrawals, more, floor }, v
     purses && card('Its other assets', h('ul.rows', purses.map(purse => h('li', h('a.row', { href: `#/find/${purse.index}` },
       h('b', purse.asset.symbol), h('span.grow', `${sumOf(purse)} on the ledger`), `Account ${number(purse.index)}`))))),
     voters && card('Its seat', seatRows(voters)),
-    card('History',
+    card(`History${inWhat}`,
       h('p', feed.events.length ? 'All that has touched the account, newest first.' : 'Nothing has touched it.',
         feed.more ? ` These are the last ${feed.events.length}, and kestrel feed lists the rest.` : feed.floor > 1 && ` The blocks before ${number(feed.floor)} have been pruned.`),
       h('ul.rows.events', feed.events.map(e => event(e, account.key)))),
