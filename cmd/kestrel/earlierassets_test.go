@@ -30,8 +30,8 @@ func (term *terminal) sendEuros(to string) []string {
 	done`, to)))
 }
 
-// TestUpgradeLeavesOldProgramsNoAssetToTakeForDollars has the last release's programs read a chain on which euros have been sent to them.
-func TestUpgradeLeavesOldProgramsNoAssetToTakeForDollars(t *testing.T) {
+// TestTheLastReleaseTakesNoOtherAssetForDollars has the last release's programs read a chain on which euros have been sent to them.
+func TestTheLastReleaseTakesNoOtherAssetForDollars(t *testing.T) {
 	needs.Time(t)
 	source := needs.Source(t, needs.LastRelease)
 	buildIn(t, source, "go build -buildvcs=false -trimpath -o . ./cmd/kestrel ./examples/exchange")
