@@ -47,9 +47,12 @@ func (s Approval) Verify(message []byte) bool {
 }
 
 // SignedBy reports whether m has the signatures of a quorum of the terms' council, and no others.
-func (m Amend) SignedBy(t *Terms, chain ID) bool {
-	message, signed := m.ToSign(chain), map[Key]bool{}
-	for _, s := range m.Approvals {
+func (m Amend) SignedBy(t *Terms, chain ID) bool { return t.Approves(m.ToSign(chain), m.Approvals) }
+
+// Approves reports whether a quorum of the terms' council has signed a message, and nobody else has.
+func (t *Terms) Approves(message []byte, approvals []Approval) bool {
+	signed := map[Key]bool{}
+	for _, s := range approvals {
 		if signed[s.Key] || !slices.Contains(t.Council, s.Key) || !s.Verify(message) {
 			return false
 		}

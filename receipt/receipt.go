@@ -26,7 +26,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A statement's "fact" is one of these.
+// A statement's "fact" is one of these, after api.AssetPrefix if it is about another asset than dollars.
 const (
 	Saved    = "saved"    // A committed block holds the move. Kestrel may yet reject it.
 	Paid     = "paid"     // The recipient's ledger account got paid_dollars.
@@ -101,7 +101,7 @@ func Verify(r *api.SignedReceipt, id chain.ID, newer ...*api.Certificate) error 
 		}
 	}
 	switch {
-	case (r.Statement["fact"] == Balance || r.Proof != nil) && !provesBalance(r.Proof, r.Statement):
+	case (Fact(r.Statement) == Balance || r.Proof != nil) && !provesBalance(r.Proof, r.Statement):
 		return ErrProof
 	case len(counted) > replicas/2:
 		return nil
@@ -147,7 +147,7 @@ func BalanceAt(account chain.Account) (chunk uint64, offset int) {
 }
 
 // Dollars writes cents as "2400.05", which people, programs and spreadsheets all read as a number.
-func Dollars(cents uint64) string { return fmt.Sprintf("%d.%02d", cents/100, cents%100) }
+func Dollars(cents uint64) string { return chain.Denomination{}.Plain(cents) }
 
 func provesBalance(proof *api.BalanceProof, statement map[string]string) bool {
 	account, err := strconv.ParseUint(statement["index"], 10, 32)
@@ -162,5 +162,6 @@ func provesBalance(proof *api.BalanceProof, statement map[string]string) bool {
 	}
 	chunk, offset := BalanceAt(chain.Account(account))
 	root := merkle.Climb(hashes[0], 1<<trace.MemoryHeight|chunk, hashes[1:]) // The memory is to the right of the registers.
-	return root.String() == statement["state"] && Dollars(binary.LittleEndian.Uint64(hashes[0][offset:])) == statement["dollars"]
+	asset := AssetOf(statement)
+	return root.String() == statement["state"] && asset.Plain(binary.LittleEndian.Uint64(hashes[0][offset:])) == statement[sumName(Asked, asset)]
 }

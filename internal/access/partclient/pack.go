@@ -28,12 +28,13 @@ const MaxPacked = parts.MaxSize + 64
 
 // The most bytes that each of these takes in a full part, on average, whatever users do. journal/packing.md argues each.
 const (
-	MostPerBalance = 5.5  // Their sum fits a uint64.
-	MostPerRecord  = 12.0 // It has an account of 23 bits, an amount, and a status. A byte is left for its stamp.
-	MostPerVerdict = 0.5
-	MostPerMessage = 21.0 // unless calls have data
-	MostPerData    = 25.0
-	MostPerGuarded = 0.9 // for each byte that chain.PackedSize counts
+	MostPerBalance     = 5.5  // Their sum fits 65 bits: 64 for dollars, and as much for all other assets.
+	MostPerAssetNumber = 1.25 // It has 9 bits.
+	MostPerRecord      = 12.0 // It has an account of 23 bits, an amount, and a status. A byte is left for its stamp.
+	MostPerVerdict     = 0.5
+	MostPerMessage     = 21.0 // unless calls have data
+	MostPerData        = 25.0
+	MostPerGuarded     = 0.9 // for each byte that chain.PackedSize counts
 )
 
 // inColumns begins a part of memory that is packed by columns. No frame of Zstandard begins so.

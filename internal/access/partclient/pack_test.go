@@ -57,7 +57,8 @@ func TestTheMostRandomTablesPackWithinTheirBounds(t *testing.T) {
 		most float64
 		row  func([]byte) []byte
 	}{
-		"balances": {partclient.MostPerBalance, func(b []byte) []byte { return le.AppendUint64(b, uint64(r.ExpFloat64()*(1<<64/abi.MaxAccounts))) }},
+		"balances": {partclient.MostPerBalance, func(b []byte) []byte { return le.AppendUint64(b, uint64(r.ExpFloat64()*(1<<65/abi.MaxAccounts))) }},
+		"assets":   {partclient.MostPerAssetNumber, func(b []byte) []byte { return le.AppendUint16(b, uint16(r.IntN(abi.MaxAssets))) }},
 		"scratch":  {8.004, func(b []byte) []byte { return le.AppendUint64(b, r.Uint64()) }},
 		"verdicts": {partclient.MostPerVerdict, func(b []byte) []byte { return append(b, byte(r.IntN(5))) }},
 		"records": {partclient.MostPerRecord, func(b []byte) []byte {

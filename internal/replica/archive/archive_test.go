@@ -135,7 +135,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 		paid, err := a.Feed(FeedQuery{Key: chain.Key{3}, Account: 3, From: EventID{Height: b.Height}, Until: EventID{Height: top + 1}, Limit: 1})
 		judge(len(paid) == 1 && paid[0].Height == b.Height && paid[0].Kind == Sold && paid[0].Move.ID == id, err, "the sale", b.Height)
 		w, found, err := a.Move(id, 1)
-		if judge(found && w.Height == b.Height && w.Amount == b.Height && w.Sale == Sale{3, b.Height - 1, b.Height - 2}, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {
+		if judge(found && w.Height == b.Height && w.Sum.Units == b.Height && w.Sale == Sale{3, b.Height - 1, b.Height - 2}, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {
 			settled, err := a.Settlement(w, highest)
 			judge(settled == Settlement{b.Height + busyEvery, abi.Accepted, 4, b.Height}, err, "the payout", b.Height)
 		}

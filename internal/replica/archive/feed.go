@@ -85,6 +85,10 @@ func postMoves(b *chain.Block, post func(posting)) uint64 {
 	for place := uint32(0); len(rest.Entries) > 0; place++ {
 		touch := func(t term, event uint64) { post(posting{t, b.Height, uint32(event), 2 * place}) }
 		e := &rest.Entries[0]
+		asset := chain.SumOf(e.Move).Asset
+		if !asset.IsZero() && chargesDollarsApart(e.Move.Kind(), asset, rest.Charges[0]) {
+			touch(keyTerm(e.Sender), rest.event)
+		}
 		switch kind, own := e.Move.Kind(), rest.ownMessage(); {
 		case kind.Game():
 		case own >= 0 && rest.Messages[own].NamesAccounts():
@@ -96,9 +100,9 @@ func postMoves(b *chain.Block, post func(posting)) uint64 {
 				touch(feedTerm(m.To), rest.event)
 			}
 		default:
-			touch(keyTerm(e.Sender), rest.event)
+			touch(holderTerm(e.Sender, asset), rest.event)
 			if to, _ := chain.Money(e.Move); to != (chain.Key{}) {
-				touch(keyTerm(to), rest.event)
+				touch(holderTerm(to, asset), rest.event)
 			}
 		}
 		if chain.Quoted(e.Move) {
@@ -113,6 +117,7 @@ func postMoves(b *chain.Block, post func(posting)) uint64 {
 // FeedQuery asks for at most Limit of an account's events, at or after From and before Until.
 type FeedQuery struct {
 	Key         chain.Key
+	Asset       chain.AssetID
 	Account     chain.Account
 	From, Until EventID
 	NewestFirst bool
@@ -129,7 +134,7 @@ func (a *Archive) Feed(query FeedQuery) (events []Event, _ error) {
 		var found []posting
 		wanted := query.Limit - len(events)
 		err := a.scan(query.From.Height, func(v *view) {
-			for _, t := range []term{feedTerm(query.Account), sentTerm(query.Account), keyTerm(query.Key)} {
+			for _, t := range []term{feedTerm(query.Account), sentTerm(query.Account), holderTerm(query.Key, query.Asset)} {
 				found = append(found, v.postings(t, query.From, query.Until, o, wanted)...)
 			}
 		})
@@ -142,7 +147,7 @@ func (a *Archive) Feed(query FeedQuery) (events []Event, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			if p.kind() == termKey && e.Move.Sender != query.Key && e.Move.To != query.Key {
+			if p.kind() == termKey && !e.Move.touchesByKey(query.Key, query.Asset) {
 				more = true // It is of another key with the same term.
 			} else {
 				events = append(events, e)

@@ -60,7 +60,7 @@ func TestEventsOfEveryKindComeInOrderFromAnyPlaceInEitherDirection(t *testing.T)
 					break
 				}
 				for _, e := range events {
-					got = append(got, seen{e.Kind, e.Move.Amount, e.Amount})
+					got = append(got, seen{e.Kind, e.Move.Sum.Units, e.Amount})
 					if newestFirst {
 						page.Until = e.EventID
 					} else {

@@ -161,7 +161,7 @@ func timeLookups(b *testing.B, a *Archive, x *mix, samples []savedMove) {
 			m, _, err := a.Move(s.ID(testChain), 1)
 			must(b, err)
 			paid, err := a.Settlement(m, highest)
-			return m.Height == s.height && m.Sender == s.Sender && (paid.Amount == m.Amount || s.height == a.Height()), err
+			return m.Height == s.height && m.Sender == s.Sender && (paid.Amount == m.Sum.Units || s.height == a.Height()), err
 		}},
 		{"unknown-id", func(s savedMove) (bool, error) {
 			s.Salt++

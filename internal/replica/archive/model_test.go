@@ -61,17 +61,17 @@ func (h history) questionMixed(t *testing.T, a *Archive, whole bool) {
 				height, err := a.HeightOf(e.ID(testChain), b.Height)
 				judge(height == b.Height, err, b.Height)
 				m, _, err := a.MoveByReference(e.Sender, e.Reference, b.Height)
-				judge(m.Amount == amount, err, b.Height)
+				judge(m.Sum.Units == amount, err, b.Height)
 			}
 		}
 		if paid := b.Outcome.Payouts; len(paid) > 0 {
 			events, err := a.Feed(FeedQuery{Key: chain.Key{2}, Account: 2, From: EventID{Height: b.Height}, Until: EventID{Height: b.Height + 1}, Limit: 100})
-			judge(slices.EqualFunc(events, paid, func(e Event, p chain.Payout) bool { return e.Move.Amount == p.Amount }), err, b.Height-40)
+			judge(slices.EqualFunc(events, paid, func(e Event, p chain.Payout) bool { return e.Move.Sum.Units == p.Amount }), err, b.Height-40)
 		}
 	}
 	slices.Reverse(sent)
 	list, err := a.Withdrawals(1, EventID{Height: a.Height() + 1}, len(sent)+1)
-	judge(slices.EqualFunc(list, sent, func(m Move, amount uint64) bool { return m.Amount == amount }), err, a.Height())
+	judge(slices.EqualFunc(list, sent, func(m Move, amount uint64) bool { return m.Sum.Units == amount }), err, a.Height())
 }
 
 func TestTheIndexAgreesWithTheBlocksThroughPowerCutsPruningAndRefills(t *testing.T) {

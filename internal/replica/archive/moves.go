@@ -24,8 +24,9 @@ type Sale struct {
 
 // ToKernel is what a deployment, a call or a purchase of room asked of the kernel. It is zero for any other move.
 type ToKernel struct {
-	App          chain.AppID
-	Limit, Cells uint64
+	App   chain.AppID
+	Payee chain.Holder
+	Cells uint64
 }
 
 // Move is a saved move of any kind. A field that its kind lacks is zero.
@@ -36,7 +37,7 @@ type Move struct {
 	Kind   chain.Kind
 	Sender chain.Key
 	To     chain.Key // For a rekey, this is the new playing key.
-	Amount uint64
+	Sum    chain.Sum // For a call, this is its limit.
 	Sale   Sale
 	Tip    uint64
 	Tag    chain.Tag
@@ -124,12 +125,13 @@ func (m *moves) describe(chainID chain.ID) Move {
 	if own := m.ownMessage(); own >= 0 {
 		d.Message, d.refundable = m.message+uint32(own), m.Messages[own].Refundable()
 	}
-	d.To, d.Amount = chain.Money(e.Move)
+	d.To, _ = chain.Money(e.Move)
+	d.Sum = chain.SumOf(e.Move)
 	if rekey, ok := e.Move.(chain.Rekey); ok {
 		d.To = rekey.Key
 	}
 	call, _ := e.Move.(chain.Call)
-	if d.ToKernel = (ToKernel{chain.AppOf(e.Move), call.Limit, chain.CellsOf(e.Move)}); d.Kind == chain.KindDeploy {
+	if d.ToKernel = (ToKernel{chain.AppOf(e.Move), call.Payee, chain.CellsOf(e.Move)}); d.Kind == chain.KindDeploy {
 		d.App = chain.AppID(d.ID)
 	}
 	if !d.Kind.Game() {

@@ -27,19 +27,19 @@ func variedBlock(random *rand.Rand, entries int) (b *chain.Block, want []Move) {
 		e := chain.Entry{Sender: chain.Key{byte(random.Uint32()), 1}, Salt: random.Uint64(), Tip: random.Uint64N(3)}
 		m := Move{Height: 1, Sender: e.Sender, Tip: e.Tip, Event: event, Serial: Serial{3, number}, Charge: chain.Charge{Fee: random.Uint64(), Debit: 5}}
 		var messages []chain.Message
-		switch m.To, m.Amount = (chain.Key{2}), random.Uint64(); random.IntN(5) {
+		switch m.To, m.Sum.Units = (chain.Key{2}), random.Uint64(); random.IntN(5) {
 		case 0:
-			e.Move, e.Reference, m.Tag = chain.Pay{To: m.To, Amount: m.Amount, Tag: "rent"}, chain.ReferenceHash{1}, "rent"
+			e.Move, e.Reference, m.Tag = chain.Pay{To: m.To, Amount: m.Sum.Units, Tag: "rent"}, chain.ReferenceHash{1}, "rent"
 			m.Named = Named{e.Reference, e.Intent(), e.Salt, 0}
 		case 1:
-			e.Move, messages = chain.Withdraw{To: m.To, Amount: m.Amount, Quotes: make([]chain.Quote, 2)}, []chain.Message{{Kind: abi.Withdraw}}
+			e.Move, messages = chain.Withdraw{To: m.To, Amount: m.Sum.Units, Quotes: make([]chain.Quote, 2)}, []chain.Message{{Kind: abi.Withdraw}}
 			out.Sales, m.Sale = append(out.Sales, chain.Sale{Buyer: 4, Price: m.Fee}), Sale{Buyer: 4, Price: m.Fee}
 			event, number = event+1, number+1
 		case 2:
 			call := chain.Call{Allowance: 9000, Data: strings.Repeat("x", random.IntN(100))}
-			e.Move, messages, m.To, m.Amount = call, call.Messages(1), chain.Key{}, 0
+			e.Move, messages, m.To, m.Sum.Units = call, call.Messages(1), chain.Key{}, 0
 		case 3:
-			e.Move, messages = chain.Transfer{To: m.To, Amount: m.Amount}, []chain.Message{{Kind: abi.Transfer, To: 2}}
+			e.Move, messages = chain.Transfer{To: m.To, Amount: m.Sum.Units}, []chain.Message{{Kind: abi.Transfer, To: 2}}
 		default:
 			e.Move, m = chain.Prove{Witness: make([]byte, random.IntN(300))}, Move{Height: 1, Sender: e.Sender, Tip: e.Tip, Serial: m.Serial}
 		}

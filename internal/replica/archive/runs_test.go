@@ -54,7 +54,7 @@ func TestAFeedGoesAcrossRuns(t *testing.T) {
 			t.Fatalf("the feed has %d events", len(events))
 		}
 		for i, e := range events {
-			if saved := uint64(i+1) * busyEvery; e.Height != saved+busyEvery || e.Move.Height != saved || e.Amount != e.Move.Amount {
+			if saved := uint64(i+1) * busyEvery; e.Height != saved+busyEvery || e.Move.Height != saved || e.Amount != e.Move.Sum.Units {
 				t.Fatalf("event %d is %+v", i, e)
 			}
 		}

@@ -2,6 +2,7 @@
 package attest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
@@ -76,7 +78,7 @@ func (a *Service) attest(ctx context.Context, request *api.AttestRequest) (_ *ap
 	case *api.AttestRequest_Envelope:
 		answer.Height, signed.Statement, err = a.stateOrder(ctx, about.Envelope, request.Majority, &block)
 	case *api.AttestRequest_Account:
-		answer.Height, err = a.stateBalance(ctx, about.Account, signed, &proving, &block)
+		answer.Height, err = a.stateBalance(ctx, about.Account, request.Asset, signed, &proving, &block)
 	default:
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("give an id, an envelope or an account"))
 	}
@@ -120,27 +122,29 @@ func stateMove(m *api.Move, block *uint64) statement {
 		return nil
 	}
 	s := statement{"fact": receipt.Saved, "id": m.Id, "kind": m.Kind, "sender": m.Sender, "to": m.To, "reference": m.Reference, "tag": m.Tag}
-	if m.Sum() > 0 {
-		s["dollars"] = receipt.Dollars(m.Amount)
+	asked := m.Value()
+	if asked.Units > 0 {
+		receipt.StateSum(s, receipt.Asked, asked)
 	}
-	nameApplication(s, m.App, m.Limit)
+	nameApplication(s, m.App, m.LimitValue())
 	at := func(name string, when *api.Moment) {
 		s[name+"_height"], s[name+"_time"] = decimal(when.Height), when.Time.AsTime().Format(time.RFC3339)
 		*block = when.Height
 	}
-	paid := func(to string, cents uint64, when *api.Moment) {
-		s["fact"], s["paid_to"], s["paid_dollars"] = receipt.Paid, to, receipt.Dollars(cents)
+	paid := func(to string, amount chain.Amount, when *api.Moment) {
+		s["fact"], s["paid_to"] = receipt.Paid, to
+		receipt.StateSum(s, receipt.PaidOut, amount)
 		at("paid", when)
 	}
 	at("saved", m.Saved)
 	switch w := m.Withdrawal; {
-	case m.Kind == chain.KindPay.String():
-		paid(m.To, m.Amount, m.Saved)
+	case m.PlainKind() == chain.KindPay.String(), m.PlainKind() == chain.KindMint.String():
+		paid(m.To, asked, m.Saved)
 	case w.GetSale() != nil:
-		paid(m.To, w.Sale.Arrived, m.Saved)
+		paid(m.To, asked.Asset.Of(w.Sale.Arrived), m.Saved)
 	case w.GetStage().Final():
-		if w.Payout != nil {
-			paid(w.Payout.To, w.Payout.Amount, w.Settled)
+		if w.Payout != nil && w.Payout.Value().Asset == asked.Asset { // A false claim can pay another, and that is a rejection.
+			paid(w.Payout.To, w.Payout.Value(), w.Settled)
 		}
 		if w.Stage == api.Stage_STAGE_REJECTED {
 			s["fact"], s["rejection"] = receipt.Rejected, w.Rejection
@@ -150,16 +154,17 @@ func stateMove(m *api.Move, block *uint64) statement {
 		s["fact"], s["rejection"] = receipt.Rejected, m.Refund.Rejection
 		at("refunded", m.Refund.At)
 	}
+	receipt.StateAsset(s, asked.Asset)
 	return s
 }
 
 // nameApplication gives a call's limit a name of its own, so that nobody takes it for money that moved.
-func nameApplication(s statement, id string, limit uint64) {
+func nameApplication(s statement, id string, limit chain.Amount) {
 	if id != "" {
 		s["app"] = id
 	}
-	if limit > 0 {
-		s["limit_dollars"] = receipt.Dollars(limit)
+	if limit.Units > 0 {
+		receipt.StateSum(s, receipt.CallMost, limit)
 	}
 }
 
@@ -189,43 +194,55 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool
 		}
 	}
 	*block = e.Expiry
-	s := statement{"fact": receipt.Expired, "id": id, "kind": e.Move.Kind().String(), "sender": e.Sender.String(), "expiry": decimal(e.Expiry)}
+	amount, listed := a.Queries.AmountOf(chain.SumOf(e.Move))
+	if !listed { // Its symbol is not known, and one that is listed later would change the statement.
+		return 0, nil, connect.NewError(connect.CodeInvalidArgument, chain.UnknownAsset)
+	}
+	return found.Height, stateExpired(e, id, amount), nil
+}
+
+func stateExpired(e chain.Entry, id string, amount chain.Amount) statement {
+	m := new(api.Move)
+	m.SetKindAndValue(e.Move.Kind(), amount)
+	s := statement{"fact": receipt.Expired, "id": id, "kind": m.Kind, "sender": e.Sender.String(), "expiry": decimal(e.Expiry)}
 	s["tag"] = string(chain.ExtrasOf(e.Move).Tag)
 	if app := chain.AppOf(e.Move); !app.IsZero() {
-		call, _ := e.Move.(chain.Call)
-		nameApplication(s, app.String(), call.Limit)
+		nameApplication(s, app.String(), m.LimitValue())
 	}
-	to, amount := chain.Money(e.Move)
-	if to != (chain.Key{}) {
+	if to, _ := chain.Money(e.Move); to != (chain.Key{}) {
 		s["to"] = to.String()
 	}
-	if amount > 0 && e.Move != (chain.Unstake{Amount: chain.WholeStake}) {
-		s["dollars"] = receipt.Dollars(amount)
+	if m.Value().Units > 0 {
+		receipt.StateSum(s, receipt.Asked, amount)
 	}
 	if !e.Reference.IsZero() {
 		s["reference"] = e.Reference.String()
 	}
-	return found.Height, s, nil
+	receipt.StateAsset(s, amount.Asset)
+	return s
 }
 
 // stateBalance reads the newest recorded state, since a majority is sure to hold that.
-func (a *Service) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt, proving *time.Duration, block *uint64) (height uint64, _ error) {
+func (a *Service) stateBalance(ctx context.Context, address, assetName string, signed *api.SignedReceipt, proving *time.Duration, block *uint64) (height uint64, _ error) {
 	key, err := query.ParseKey(address)
 	if err != nil {
 		return 0, err
 	}
 	var account ledger.Account
-	var exists bool
+	var asset ledger.Asset
+	var exists, underKernel bool
+	var unlisted error
 	var epoch ledger.Epoch
 	daemon.Dear(ctx)
 	err = a.Reads.Read(ctx, func(l *ledger.Ledger) {
-		height = l.Height()
-		account, exists = l.Account(key)
+		height, underKernel = l.Height(), l.TermsOf(l.RecordedEpoch()).Constants.Kernel()
+		asset, unlisted = query.FindAsset(l, assetName)
+		account, exists = l.Purse(key, asset.Number)
 		if l.RecordedEpoch() > 0 {
 			epoch, _ = l.Epoch(l.RecordedEpoch())
 		}
 	})
-	if err != nil || !exists {
+	if err = cmp.Or(err, unlisted); err != nil || !exists {
 		return height, err
 	}
 	if epoch.Number == 0 {
@@ -239,6 +256,9 @@ func (a *Service) stateBalance(ctx context.Context, address string, signed *api.
 	at, offset := receipt.BalanceAt(account.Index)
 	began := time.Now()
 	chunk, path, err := a.trees.proveChunk(epoch.End, at)
+	if err == nil && account.Asset != 0 && binary.LittleEndian.Uint64(chunk[offset:]) != 0 {
+		err = a.checkPurse(epoch.End, underKernel, account)
+	}
 	*proving = time.Since(began)
 	if err != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, err)
@@ -248,8 +268,20 @@ func (a *Service) stateBalance(ctx context.Context, address string, signed *api.
 		signed.Proof.Path = append(signed.Proof.Path, sibling.String())
 	}
 	signed.Statement = statement{
-		"fact": receipt.Balance, "account": key.String(), "index": decimal(uint64(account.Index)), "dollars": receipt.Dollars(binary.LittleEndian.Uint64(chunk[offset:])),
+		"fact": receipt.Balance, "account": key.String(), "index": decimal(uint64(account.Index)),
 		"epoch": decimal(epoch.Number), "closed_height": decimal(epoch.ClosedAt), "state": epoch.End.String(),
 	}
+	receipt.StateSum(signed.Statement, receipt.Asked, asset.Of(binary.LittleEndian.Uint64(chunk[offset:])))
+	receipt.StateAsset(signed.Statement, asset.Denomination)
 	return height, nil
+}
+
+// checkPurse fails if a state is older than a purse. A guest from before the kernel could leave dollars at any index, and those are not the purse's.
+func (a *Service) checkPurse(state chain.StateRoot, underKernel bool, purse ledger.Account) error {
+	address := abi.AssetOf + 2*uint64(purse.Index)
+	chunk, _, err := a.trees.proveChunk(state, address/32)
+	if err == nil && (!underKernel || binary.LittleEndian.Uint16(chunk[address%32:]) != uint16(purse.Asset)) {
+		return errors.New("the purse is newer than the recorded state; ask again once the next is recorded")
+	}
+	return err
 }

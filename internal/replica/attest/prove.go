@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// keptTrees holds a state's index and all its parts of balances, with a few to spare, in 66 MiB. So no flood can keep the proofs cold.
-	keptTrees = 8 + 8*abi.MaxAccounts/parts.Span
+	// keptTrees holds a state's index and all its parts of balances and of their assets, with a few to spare, in 82 MiB. So no flood can keep the proofs cold.
+	keptTrees = 8 + (8+2)*abi.MaxAccounts/parts.Span
 	// groupHeight is the one level of nodes that a tree keeps.
 	groupHeight = 6
 )

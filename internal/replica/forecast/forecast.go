@@ -41,8 +41,8 @@ type View struct {
 	unpaid    ledger.Epoch // the oldest that is closed and not paid, or zero
 	shortfall uint64       // what the escrow lacks to pay it
 
-	inDebt         bool
-	debts, lacking uint64 // their sum, and what the escrow lacks of that
+	owing            // in the asset that the view is of; see In
+	inOthers []owing // the other assets than dollars that have debts
 
 	withheld    uint64 // The leader has withheld so many ticks since it last made one.
 	whyWithheld error  // It is nil unless this replica knows of a cause.
@@ -60,7 +60,7 @@ type Observed struct {
 // Of reads a ledger. The view keeps no reference to it.
 func Of(l *ledger.Ledger, seen Observed) View {
 	f := View{constants: l.Constants(), Head: l.Head(), shortfall: l.Shortfall(), withheld: seen.Withheld, whyWithheld: seen.WhyWithheld, disksFull: seen.DisksFull}
-	f.inDebt, f.debts, f.lacking = l.InDebt(), l.DebtSum(), l.Lacking()
+	f.readDebts(l)
 	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.Open, _ = l.Epoch(l.OpenEpoch())
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, seen.Endorsers)
@@ -360,13 +360,13 @@ func Settled(status uint32, paid, due *api.Payout) Outlook {
 		return Outlook{Stage: api.Stage_STAGE_REJECTED, Rejection: word, Why: "Kestrel rejected it: " + reason + ". " + fate}
 	}
 	o := Outlook{Stage: api.Stage_STAGE_REJECTED, Rejection: Mispaid}
-	switch {
-	case paid.To != due.To:
-		o.Why = fmt.Sprintf("The recipient got nothing: in its place the confirmed state paid %s to %s.", phrase.Dollars(paid.Amount), paid.To) + blame
-	case paid.Amount < due.Amount:
-		o.Why = fmt.Sprintf("The recipient got only %s of the %s.", phrase.Dollars(paid.Amount), phrase.Dollars(due.Amount)) + blame
-	case paid.Amount > due.Amount:
-		o = Outlook{Stage: api.Stage_STAGE_PAID, Why: fmt.Sprintf("The recipient got %s, which is more than was asked for.", phrase.Dollars(paid.Amount)) + blame}
+	switch got, asked := paid.Value(), due.Value(); {
+	case paid.To != due.To, got.Asset != asked.Asset:
+		o.Why = fmt.Sprintf("The recipient got nothing: in its place the confirmed state paid %s to %s.", got, paid.To) + blame
+	case got.Units < asked.Units:
+		o.Why = fmt.Sprintf("The recipient got only %s of the %s.", got, asked) + blame
+	case got.Units > asked.Units:
+		o = Outlook{Stage: api.Stage_STAGE_PAID, Why: fmt.Sprintf("The recipient got %s, which is more than was asked for.", got) + blame}
 	default:
 		o = Outlook{Stage: api.Stage_STAGE_PAID, Why: "The money is in the recipient's account on the ledger."}
 	}

@@ -36,7 +36,10 @@ const (
 var paying = []queueID{quotedQueue, plainQueue, withdrawalQueue, transferQueue, callQueue, deploymentQueue}
 
 // queueFor is where a move waits, unless it is free.
-func queueFor(move chain.Move) queueID {
+func queueFor(move chain.Move, opensPurse bool) queueID {
+	if opensPurse && !move.Kind().Fuelled() { // It needs a transfer's room, and must hold up no move that needs less.
+		return transferQueue
+	}
 	switch move.Kind() {
 	case chain.KindWithdraw:
 		if chain.Quoted(move) {

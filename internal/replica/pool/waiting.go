@@ -13,13 +13,14 @@ type userMove[T any] struct {
 	way     way
 	forSeat seatMoves
 	cost    uint64 // So much of its sender's balance is held for it.
+	held    uint64 // So much of its purse's is, if it spends another asset on the ledger.
 	slots   int
 	steps   uint64 // It is 0 unless its queue is fuelled.
 
 	tickets []T  // of the callers who wait for its answer
 	ticket  [1]T // tickets starts here, since most moves have only one
 
-	account        chain.Account
+	account, purse chain.Account
 	sender         *sender      // It is nil unless the move is in the lane.
 	sibling        *userMove[T] // the next with its name
 	previous, next *userMove[T] // among those with its expiry
@@ -111,6 +112,9 @@ func (u *userLane[T]) insert(m *userMove[T]) {
 		u.senders[m.account] = s
 	}
 	s.moves, s.cost, s.forSeat = s.moves+1, s.cost+m.cost, s.forSeat|m.forSeat
+	if m.held > 0 {
+		u.held[m.purse] += m.held
+	}
 	if m.queue == freeQueue {
 		s.hasFree = true
 	} else {
@@ -129,6 +133,11 @@ func (u *userLane[T]) remove(m *userMove[T]) (sibling *userMove[T]) {
 	s := m.sender
 	s.moves, s.cost, s.forSeat = s.moves-1, s.cost-m.cost, s.forSeat&^m.forSeat
 	s.hasFree = s.hasFree && m.queue != freeQueue
+	if m.held > 0 {
+		if u.held[m.purse] -= m.held; u.held[m.purse] == 0 {
+			delete(u.held, m.purse)
+		}
+	}
 	if s.moves == 0 {
 		delete(u.senders, m.account)
 	}

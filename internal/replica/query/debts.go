@@ -16,12 +16,14 @@ import (
 )
 
 // Debts implements api.LedgerHandler.
-func (q *Service) Debts(ctx context.Context, _ *api.DebtsRequest) (*api.DebtsResponse, error) {
+func (q *Service) Debts(ctx context.Context, request *api.DebtsRequest) (*api.DebtsResponse, error) {
 	answer := new(api.DebtsResponse)
 	var debts []chain.Debt
 	daemon.Dear(ctx)
-	err := q.Reads.Read(ctx, func(l *ledger.Ledger) {
-		answer.Height, answer.Sum, answer.Lacking, debts = l.Height(), l.DebtSum(), l.Lacking(), l.Debts()
+	err := q.readAsset(ctx, request.Asset, func(l *ledger.Ledger, asset ledger.Asset) {
+		answer.Height, answer.Asset, debts = l.Height(), api.NewDenomination(asset.Denomination), l.DebtsOf(asset.Number)
+		answer.Sum, answer.SumUnits = answer.Asset.Split(l.Books(asset.Number).Debts)
+		answer.Lacking, answer.LackingUnits = answer.Asset.Split(l.LackingOf(asset.Number))
 	})
 	if err != nil {
 		return nil, err
@@ -29,7 +31,8 @@ func (q *Service) Debts(ctx context.Context, _ *api.DebtsRequest) (*api.DebtsRes
 	creditors := creditorsOf(debts)
 	answer.Count, answer.More = uint64(len(debts)), len(creditors) > chain.MaxWriteOffs
 	for _, c := range creditors[:min(len(creditors), chain.MaxWriteOffs)] {
-		answer.Creditors = append(answer.Creditors, &api.Creditor{Key: q.keyAt(c.payee).String(), Count: c.count, Sum: c.sum})
+		owed := q.payoutTo(c.payee, c.sum)
+		answer.Creditors = append(answer.Creditors, &api.Creditor{Key: owed.To, Count: c.count, Sum: owed.Amount, Units: owed.Units})
 	}
 	return answer, nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
-	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // Feed implements api.LedgerHandler.
@@ -27,11 +26,11 @@ func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 }
 
 func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
-	now, account, err := q.readAccount(ctx, request.Key)
+	account, err := q.readHolder(ctx, request.Key, request.Asset)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := q.timeline(now.Head)
+	blocks, err := q.timeline(account.now.Head)
 	if err != nil {
 		return nil, err
 	}
@@ -51,14 +50,14 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	}
 	answer := &api.FeedResponse{
 		Height: blocks.head, Era: blocks.eraAt(blocks.head), Stretches: blocks.stretches(), CustomGuest: q.Applied.HadCustomGuest(),
-		Floor: floor, OlderElsewhere: account != nil && q.References.OlderElsewhere(),
+		Floor: floor, OlderElsewhere: account.exists && q.References.OlderElsewhere(), Asset: api.NewDenomination(account.asset),
 	}
 	end, err := blocks.endOf(blocks.head)
-	if answer.EndAt(end); err != nil || account == nil {
+	if answer.EndAt(end); err != nil || !account.exists {
 		return answer, err
 	}
 	limit := int(min(cmp.Or(request.Limit, MaxListed), MaxListed))
-	query.Key, query.Account, query.Limit = account.Key, account.Index, limit+1
+	query.Key, query.Asset, query.Account, query.Limit = account.Key, account.asset.ID, account.Index, limit+1
 	events, err := q.Applied.Archive.Feed(query)
 	if err != nil {
 		return nil, err
@@ -68,7 +67,7 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		if err != nil {
 			return nil, err
 		}
-		described, err := q.describeEvent(now, blockTag, *account, e)
+		described, err := q.describeEvent(blockTag, account, e)
 		if err != nil {
 			return nil, err
 		}
@@ -132,55 +131,78 @@ func feedQuery(request *api.FeedRequest, floor, head uint64) (archive.FeedQuery,
 var eventKinds = map[chain.Kind]api.EventKind{
 	chain.KindPay: api.EventKind_EVENT_KIND_PAYMENT, chain.KindDeposit: api.EventKind_EVENT_KIND_DEPOSIT,
 	chain.KindTransfer: api.EventKind_EVENT_KIND_TRANSFER, chain.KindWithdraw: api.EventKind_EVENT_KIND_WITHDRAWAL,
+	chain.KindMint: api.EventKind_EVENT_KIND_MINT, chain.KindBurn: api.EventKind_EVENT_KIND_BURN,
 }
 
 // describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
-func (q *Service) describeEvent(now forecast.View, blockTag api.BlockTag, account ledger.Account, e archive.Event) (_ *api.Event, err error) {
-	described, m := &api.Event{At: &api.Moment{Height: e.Height, Time: timestamppb.New(time.UnixMilli(int64(blockTag.Time)))}}, e.Move
+func (q *Service) describeEvent(blockTag api.BlockTag, account holder, e archive.Event) (_ *api.Event, err error) {
+	at, m := &api.Moment{Height: e.Height, Time: timestamppb.New(time.UnixMilli(int64(blockTag.Time)))}, e.Move
+	described := &api.Event{At: at, Asset: api.NewDenomination(account.asset)}
 	if e.Kind != archive.Returned {
-		described.Move, err = q.describeMove(now, m)
+		described.Move, err = q.describeMove(account.now, m)
 		if err != nil {
 			return nil, err
 		}
 	}
-	switch e.Kind {
-	case archive.Returned:
-		described.Kind, described.Received = api.EventKind_EVENT_KIND_RETURN, e.Amount
-	case archive.PaidOut:
-		described.Kind, described.Received = api.EventKind_EVENT_KIND_PAYOUT, e.Amount
-	case archive.Refunded:
-		described.Kind, described.Received = api.EventKind_EVENT_KIND_REFUND, e.Amount
-	case archive.Sold:
-		described.Kind = api.EventKind_EVENT_KIND_SALE
-		if m.To == account.Key {
-			described.Received = m.Sale.Arrived
-		}
-		if m.Sale.Buyer == account.Index {
-			described.Sent, described.LedgerOut = m.Sale.Price, m.Debit
-		}
-	case archive.Moved:
-		described.Kind = cmp.Or(eventKinds[m.Kind], api.EventKind_EVENT_KIND_OTHER)
-		if m.To == account.Key && m.Kind == chain.KindPay {
-			described.Received = m.Amount
-		}
-		if m.Sender == account.Key && (m.Kind == chain.KindPay || m.Kind == chain.KindDeposit) {
-			described.Sent = m.Amount
-		}
-		if m.Sender == account.Key && m.Sale == (archive.Sale{}) {
-			described.LedgerOut = m.Debit
-		}
-	}
-	described.LedgerIn = described.Received
+	var moved flow
+	described.Kind, moved = flowOf(account, e)
+	described.SetReceived(moved.received)
+	described.SetSent(moved.sent)
+	described.SetLedger(moved.received, moved.ledgerOut)
 	if w := described.Move.GetWithdrawal(); e.Kind == archive.Moved && w.GetStage().Final() {
 		described.Judge(account.Key, &api.VerdictResponse{
 			Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Lost: w.Rejection == forecast.WrittenOff, Confirmed: true, Why: w.Why,
 		})
-		if described.Verdict.Lost && m.Sender == account.Key {
-			described.Sent = m.Amount // Kestrel took it, and does not give it back.
+		if described.Verdict.Lost && m.Sender == account.Key && m.Sum.Asset == account.asset.ID {
+			described.SetSent(m.Sum.Units) // Kestrel took it, and does not give it back.
 		}
 	}
 	if refund := described.Move.GetRefund(); e.Kind == archive.Moved && refund != nil {
 		described.Verdict = refund.Verdict()
 	}
 	return described, nil
+}
+
+// flow is what an event did to an account on the ledger, in that account's asset.
+type flow struct{ received, sent, ledgerOut uint64 }
+
+func flowOf(account holder, e archive.Event) (_ api.EventKind, f flow) {
+	switch m := e.Move; e.Kind {
+	case archive.Returned:
+		return api.EventKind_EVENT_KIND_RETURN, flow{received: e.Amount}
+	case archive.PaidOut:
+		return api.EventKind_EVENT_KIND_PAYOUT, flow{received: e.Amount}
+	case archive.Refunded:
+		return api.EventKind_EVENT_KIND_REFUND, flow{received: e.Amount}
+	case archive.Sold:
+		if m.To == account.Key {
+			f.received = m.Sale.Arrived
+		}
+		if m.Sale.Buyer == account.Index {
+			f.sent, f.ledgerOut = m.Sale.Price, m.Debit
+		}
+		return api.EventKind_EVENT_KIND_SALE, f
+	default:
+		return flowOfMove(account, m)
+	}
+}
+
+func flowOfMove(account holder, m archive.Move) (_ api.EventKind, f flow) {
+	sends := m.Sender == account.Key
+	if sends && account.asset.IsDollars() && m.Sale == (archive.Sale{}) {
+		f.ledgerOut = m.Debit
+	}
+	if m.Sum.Asset != account.asset.ID { // The account only paid its fee.
+		return api.EventKind_EVENT_KIND_OTHER, f
+	}
+	if m.To == account.Key && (m.Kind == chain.KindPay || m.Kind == chain.KindMint) {
+		f.received = m.Sum.Units
+	}
+	if sends && (m.Kind == chain.KindPay || m.Kind == chain.KindDeposit || m.Kind == chain.KindBurn) {
+		f.sent = m.Sum.Units
+	}
+	if !account.asset.IsDollars() {
+		f.ledgerOut = f.sent
+	}
+	return cmp.Or(eventKinds[m.Kind], api.EventKind_EVENT_KIND_OTHER), f
 }

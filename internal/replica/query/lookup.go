@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -21,10 +22,11 @@ func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.
 		daemon.Dear(ctx)
 	}
 	var now forecast.View
-	if err := q.Reads.Read(ctx, func(l *ledger.Ledger) { now = q.forecast(l) }); err != nil {
+	var asset ledger.Asset
+	if err := q.readAsset(ctx, request.Asset, func(l *ledger.Ledger, a ledger.Asset) { now, asset = q.forecast(l), a }); err != nil {
 		return nil, err
 	}
-	answer := &api.LookupResponse{Height: now.Head.Height, Replaced: map[string]string{}}
+	answer := &api.LookupResponse{Height: now.Head.Height, Replaced: map[string]string{}, Asset: api.NewDenomination(asset.Denomination)}
 	for i := range max(len(request.References), len(request.Keys)) {
 		var err error
 		if i%lookupsPerTurn == lookupsPerTurn-1 {
@@ -34,7 +36,7 @@ func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.
 			err = q.lookUpMove(now, &api.MoveRequest{Sender: request.Sender, Reference: request.References[i]}, answer)
 		}
 		if err == nil && i < len(request.Keys) {
-			err = q.lookUpKey(request.Keys[i], answer)
+			err = q.lookUpKey(request.Keys[i], asset.Number, answer)
 		}
 		if err != nil {
 			return nil, err
@@ -63,11 +65,14 @@ func (q *Service) lookUpMove(now forecast.View, request *api.MoveRequest, answer
 }
 
 // lookUpKey may see a later block than the answer's. No account is ever closed, so a key that has none had none then.
-func (q *Service) lookUpKey(address string, answer *api.LookupResponse) error {
+func (q *Service) lookUpKey(address string, asset chain.AssetNumber, answer *api.LookupResponse) error {
 	key, err := ParseKey(address)
 	q.Applied.Look(func(l *ledger.Ledger) {
 		if _, ok := l.Account(key); !ok {
 			answer.UnknownKeys = append(answer.UnknownKeys, address)
+		}
+		if _, ok := l.Purse(key, asset); !ok && asset != 0 {
+			answer.KeysWithoutPurse = append(answer.KeysWithoutPurse, address)
 		}
 	})
 	return err

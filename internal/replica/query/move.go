@@ -59,9 +59,10 @@ func (q *Service) describeMove(now forecast.View, m archive.Move) (*api.Move, er
 		return nil, err
 	}
 	described := &api.Move{
-		Id: m.ID.String(), Kind: m.Kind.String(), Sender: m.Sender.String(), Amount: m.Amount, Fee: m.Fee - m.Tip, Tip: m.Tip, Tag: string(m.Tag),
+		Id: m.ID.String(), Sender: m.Sender.String(), Fee: m.Fee - m.Tip, Tip: m.Tip, Tag: string(m.Tag),
 		Saved: &api.Moment{Height: m.Height, Time: timestamppb.New(at)},
 	}
+	described.SetKindAndValue(m.Kind, q.amountOf(m.Sum))
 	if !m.Reference.IsZero() {
 		described.Reference, described.Intent, described.Salt, described.Expiry = m.Reference.String(), m.Intent.String(), m.Salt, m.Expiry
 	}
@@ -74,7 +75,10 @@ func (q *Service) describeMove(now forecast.View, m archive.Move) (*api.Move, er
 		described.Message = &api.MessageID{Chain: q.Chain.String(), Epoch: m.Epoch, Number: m.Message}
 	}
 	if !m.App.IsZero() {
-		described.App, described.Limit, described.Cells = m.App.String(), m.Limit, m.Cells
+		described.App, described.Cells = m.App.String(), m.Cells
+	}
+	if m.Payee != (chain.Holder{}) {
+		described.Payee, described.PayeeAsset = m.Payee.Key.String(), api.NewDenomination(q.amountOf(chain.Sum{Asset: m.Payee.Asset}).Asset)
 	}
 	if m.Kind == chain.KindDeposit {
 		err = q.describeRefund(now.Head.Height, m, described)

@@ -100,7 +100,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), l.Constants().AccountPrice(l.Accounts())
 		describeTerms(l, answer)
 		answer.Witnessing = q.Witnessing(l)
-		answer.Applications, answer.CellsSold = l.Applications(), l.CellsSold()
+		answer.Applications, answer.CellsSold, answer.Assets = l.Applications(), l.CellsSold(), uint32(l.Assets()-1)
 		now := q.forecast(l)
 		answer.Alarm, answer.Forecast = now.Alarm(), now.OfNewWithdrawal().Describe()
 		q.describeSolvency(l, answer)
@@ -113,33 +113,6 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.ReferenceBlocks, err = q.References.Remembered(ctx)
 	}
 	return answer, err
-}
-
-// Account implements api.LedgerHandler.
-func (q *Service) Account(ctx context.Context, request *api.AccountRequest) (*api.AccountResponse, error) {
-	_, byIndex := request.By.(*api.AccountRequest_Index)
-	key, err := ParseKey(request.GetKey())
-	if err != nil && !byIndex {
-		return nil, err
-	}
-	answer := new(api.AccountResponse)
-	return answer, q.Reads.Read(ctx, func(l *ledger.Ledger) {
-		answer.Height = l.Height()
-		if byIndex {
-			if int(request.GetIndex()) >= l.Accounts() {
-				return
-			}
-			key = l.AccountAt(chain.Account(request.GetIndex())).Key
-		}
-		if a, ok := l.Account(key); ok {
-			answer.Account = &api.Account{Key: key.String(), Index: uint32(a.Index), Balance: a.Balance, FreeWithdrawal: !a.Withdrew, Exposure: l.Exposure(a.Index)}
-			unbonding := l.Unbonding(a.Index)
-			answer.Account.Unbonding, answer.Account.UnbondingDue = unbonding.Amount, unbonding.Due
-		}
-		if seat, ok := l.Seat(key); ok {
-			answer.Account.Seat = describeSeat(l, seat)
-		}
-	})
 }
 
 // Seats implements api.LedgerHandler.
@@ -212,7 +185,7 @@ func (q *Service) describeEpoch(l *ledger.Ledger, e ledger.Epoch) *api.Epoch {
 		epoch.Span, epoch.Claimant = e.Span.String(), e.Claimant.String()
 	}
 	if e.Number > 0 && l.NextEpochInDebt(e.Number) == e.Number {
-		epoch.Paid, epoch.Forecast = 0, q.forecast(l).OfDebts().Describe()
+		epoch.Paid, epoch.Forecast = 0, q.forecast(l).InAnyDebt().OfDebts().Describe()
 	}
 	describeTermsOf(l, epoch)
 	return epoch

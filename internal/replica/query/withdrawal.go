@@ -29,27 +29,33 @@ func (q *Service) Withdrawal(ctx context.Context, request *api.WithdrawalRequest
 	return &api.WithdrawalResponse{Height: answer.GetHeight(), Withdrawal: answer.GetMove().GetWithdrawal()}, err
 }
 
-// readAccount returns the account with an address, or nil if there is none, and the forecast as of the same block.
-func (q *Service) readAccount(ctx context.Context, address string) (now forecast.View, account *ledger.Account, err error) {
+// holder is an account whose list is asked for, and the forecast as of the same block.
+type holder struct {
+	ledger.Account
+	exists bool
+	asset  chain.Denomination
+	now    forecast.View
+}
+
+func (q *Service) readHolder(ctx context.Context, address, asset string) (h holder, err error) {
 	key, err := ParseKey(address)
 	if err != nil {
-		return now, nil, err
+		return h, err
 	}
 	daemon.Dear(ctx) // A list follows.
-	err = q.Reads.Read(ctx, func(l *ledger.Ledger) {
-		now = q.forecast(l)
-		if a, ok := l.Account(key); ok {
-			account = &a
-		}
+	err = q.readAsset(ctx, asset, func(l *ledger.Ledger, asset ledger.Asset) {
+		h.now, h.asset = q.forecast(l), asset.Denomination
+		h.Account, h.exists = l.Purse(key, asset.Number)
 	})
-	return now, account, err
+	return h, err
 }
 
 // Withdrawals implements api.LedgerHandler.
 func (q *Service) Withdrawals(ctx context.Context, request *api.WithdrawalsRequest) (*api.WithdrawalsResponse, error) {
-	now, account, err := q.readAccount(ctx, request.Key)
-	answer := &api.WithdrawalsResponse{Height: now.Head.Height}
-	if err != nil || account == nil {
+	account, err := q.readHolder(ctx, request.Key, request.Asset)
+	now := account.now
+	answer := &api.WithdrawalsResponse{Height: now.Head.Height, Asset: api.NewDenomination(account.asset)}
+	if err != nil || !account.exists {
 		return answer, err
 	}
 	before, err := q.startOfList(now, request.Before)
@@ -102,20 +108,21 @@ func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Wi
 	var o forecast.Outlook
 	var paid, owed *api.Payout
 	if settled.Status == abi.Accepted {
-		paid = &api.Payout{To: q.keyAt(settled.Payee).String(), Amount: settled.Amount}
+		paid = q.payoutTo(settled.Payee, settled.Amount)
 	}
-	due := &api.Payout{To: w.To.String(), Amount: w.Amount}
+	amount := q.amountOf(w.Sum)
+	due := api.NewPayout(w.To, amount)
 	if w.Sale != (archive.Sale{}) {
 		due.To = q.keyAt(w.Sale.Buyer).String()
 	}
 	switch {
 	case settled.Status == chain.Owed:
-		owed, settled.Height = &api.Payout{To: q.keyAt(settled.Payee).String(), Amount: settled.Amount}, 0
+		owed, settled.Height = q.payoutTo(settled.Payee, settled.Amount), 0
 		o = now.Owed(owed, due)
 	case settled.Height > 0:
 		o = forecast.Settled(settled.Status, paid, due)
 	default:
-		o = now.Outlook(e, w.Height, w.Page())
+		o = now.In(w.Sum.Asset).Outlook(e, w.Height, w.Page())
 	}
 	moment := func(height uint64) *api.Moment {
 		m := now.Estimate(height)
@@ -127,14 +134,14 @@ func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Wi
 		return m
 	}
 	described := &api.Withdrawal{
-		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(), Amount: w.Amount,
+		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(),
 		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
 		Stage: o.Stage, Rejection: o.Rejection, Why: o.Why, Overdue: o.Overdue, Delayed: o.Delayed(), Payout: paid, Owed: owed,
 		Message: &api.MessageID{Chain: q.Chain.String(), Epoch: w.Epoch, Number: w.Message},
 		Saved:   moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
 		Expected: moment(o.Expected), Latest: moment(o.Latest),
 	}
-	if w.Sale != (archive.Sale{}) {
+	if described.SetValue(amount); w.Sale != (archive.Sale{}) {
 		described.Sale = &api.Sale{Buyer: due.To, Price: w.Sale.Price, Arrived: w.Sale.Arrived}
 		described.Why = whyBought(w.Sale, o)
 	}

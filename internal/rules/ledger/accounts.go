@@ -7,10 +7,9 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// accounts holds the ledger's balances, and finds an account by its key.
+// accounts holds the ledger's balances, and finds an account by its key and its asset.
 type accounts struct {
 	founders []chain.Key // those of the genesis; it never changes
 	opened   table[chain.Key]
@@ -18,6 +17,7 @@ type accounts struct {
 	// lastFree is the period of each account's last free withdrawal. A new account
 	// starts at the period before its own, so that it jumps no queue by being new.
 	lastFree table[uint32]
+	assets   table[chain.AssetNumber] // It may end early, and the accounts after that hold dollars.
 
 	// The index takes four bytes a slot, where a map would repeat each key. It is in
 	// shards, each of which grows by itself, so that no block has to hash every key again.
@@ -32,7 +32,7 @@ type shard struct {
 	used  int
 }
 
-// index builds the index, and fails if two accounts have one key.
+// index builds the index, and fails if two accounts have one key and one asset.
 func (a *accounts) index() error {
 	a.seed, a.shards = maphash.MakeSeed(), make([]shard, indexShards)
 	size := 2 << bits.Len(uint(a.len()/indexShards))
@@ -57,9 +57,33 @@ func (a *accounts) key(i chain.Account) chain.Key {
 	return a.opened.at(int(i) - len(a.founders))
 }
 
-// start is where the search for a key begins.
-func (a *accounts) start(key chain.Key) (*shard, uint64) {
-	hash := maphash.Comparable(a.seed, key)
+func (a *accounts) asset(i chain.Account) chain.AssetNumber {
+	if int(i) < a.assets.len {
+		return a.assets.at(int(i))
+	}
+	return 0
+}
+
+// setAsset takes the newest account that has one.
+func (a *accounts) setAsset(i chain.Account, asset chain.AssetNumber) {
+	if asset == 0 {
+		return
+	}
+	for a.assets.len < int(i) {
+		a.assets.push(0)
+	}
+	a.assets.push(asset)
+}
+
+// is reports whether an account is a key's of an asset.
+func (a *accounts) is(i chain.Account, key chain.Key, asset chain.AssetNumber) bool {
+	return a.key(i) == key && a.asset(i) == asset
+}
+
+// start is where the search for a key's account begins.
+func (a *accounts) start(key chain.Key, asset chain.AssetNumber) (*shard, uint64) {
+	const oddMixer = 0x9e37_79b9_7f4a_7c15 // It spreads one key's purses over the shards and their slots.
+	hash := maphash.Comparable(a.seed, key) + uint64(asset)*oddMixer
 	return &a.shards[hash%indexShards], hash / indexShards
 }
 
@@ -67,27 +91,30 @@ func (s *shard) at(i uint64) *uint32 { return &s.slots[i&uint64(len(s.slots)-1)]
 
 // home is the first slot that the search for a key reads.
 func (a *accounts) home(key chain.Key) *uint32 {
-	s, i := a.start(key)
+	s, i := a.start(key, 0)
 	return s.at(i)
 }
 
 // slot is where key is, or else where it would go.
-func (a *accounts) slot(key chain.Key) (*shard, *uint32) {
-	for s, i := a.start(key); ; i++ {
-		if slot := s.at(i); *slot == 0 || a.key(chain.Account(*slot-1)) == key {
+func (a *accounts) slot(key chain.Key, asset chain.AssetNumber) (*shard, *uint32) {
+	for s, i := a.start(key, asset); ; i++ {
+		if slot := s.at(i); *slot == 0 || a.is(chain.Account(*slot-1), key, asset) {
 			return s, slot
 		}
 	}
 }
 
-func (a *accounts) find(key chain.Key) (chain.Account, bool) {
-	_, slot := a.slot(key)
+// find finds a key's dollar account.
+func (a *accounts) find(key chain.Key) (chain.Account, bool) { return a.findPurse(key, 0) }
+
+func (a *accounts) findPurse(key chain.Key, asset chain.AssetNumber) (chain.Account, bool) {
+	_, slot := a.slot(key, asset)
 	return chain.Account(*slot - 1), *slot != 0
 }
 
 // insert adds an account to the index, unless its key is there already.
 func (a *accounts) insert(i chain.Account) bool {
-	s, slot := a.slot(a.key(i))
+	s, slot := a.slot(a.key(i), a.asset(i))
 	if *slot != 0 {
 		return false
 	}
@@ -106,44 +133,50 @@ func (a *accounts) insert(i chain.Account) bool {
 	return true
 }
 
-// open adds an empty account for a key that has none.
-func (a *accounts) open(key chain.Key, lastFree uint32) {
+// open adds an empty account for a key that has none of an asset.
+func (a *accounts) open(key chain.Key, asset chain.AssetNumber, lastFree uint32) {
 	i := chain.Account(a.len())
 	a.opened.push(key)
 	a.balances.push(0)
 	a.lastFree.push(lastFree)
+	a.setAsset(i, asset)
 	a.insert(i)
 }
 
 // closeNewest undoes an open. Keys enter a shard in order, so no older key's probe
 // passes through the slot that this empties.
 func (a *accounts) closeNewest() {
-	s, slot := a.slot(a.key(chain.Account(a.len() - 1)))
+	i := chain.Account(a.len() - 1)
+	s, slot := a.slot(a.key(i), a.asset(i))
 	*slot = 0
 	s.used--
 	a.opened.pop()
 	a.balances.pop()
 	a.lastFree.pop()
+	if a.assets.len > int(i) {
+		a.assets.pop()
+	}
 }
 
 // freeze returns a copy without an index, which later changes do not reach.
 func (a *accounts) freeze() *accounts {
-	return &accounts{founders: a.founders, opened: a.opened.freeze(), balances: a.balances.freeze(), lastFree: a.lastFree.freeze()}
+	return &accounts{founders: a.founders, opened: a.opened.freeze(), balances: a.balances.freeze(), lastFree: a.lastFree.freeze(), assets: a.assets.freeze()}
 }
 
 // Account is an account as the ledger knows it. Only the guest knows its
 // balance in Kestrel.
 type Account struct {
 	Index   chain.Account
+	Asset   chain.AssetNumber // It is 0 unless the account is a purse.
 	Key     chain.Key
-	Balance uint64
+	Balance uint64 // in its asset
 	// Withdrew says that it has used this period's free withdrawal.
 	Withdrew bool
 	// LastFree is the period since which it has had no free withdrawal.
 	LastFree uint64
 }
 
-// Account finds an account by its key.
+// Account finds a key's dollar account.
 func (l *Ledger) Account(key chain.Key) (Account, bool) {
 	index, ok := l.accounts.find(key)
 	if !ok {
@@ -155,13 +188,13 @@ func (l *Ledger) Account(key chain.Key) (Account, bool) {
 // AccountAt finds an account by an index less than Accounts.
 func (l *Ledger) AccountAt(index chain.Account) Account {
 	lastFree := uint64(l.accounts.lastFree.at(int(index)))
-	return Account{index, l.accounts.key(index), l.accounts.balances.at(int(index)), lastFree == l.period, lastFree}
+	return Account{index, l.accounts.asset(index), l.accounts.key(index), l.accounts.balances.at(int(index)), lastFree == l.period, lastFree}
 }
 
 // Accounts is how many accounts there are.
 func (l *Ledger) Accounts() int { return l.accounts.len() }
 
-// credit cannot overflow, because all the money there is fits in a uint64.
+// credit cannot overflow, because all that there is of an asset fits in a uint64.
 func (d *Draft) credit(a chain.Account, amount uint64) {
 	d.setBalance(a, d.l.accounts.balances.at(int(a))+amount)
 }
@@ -172,10 +205,10 @@ func (d *Draft) setBalance(a chain.Account, balance uint64) {
 	d.onUndo(func() { accounts.balances.set(int(a), old) })
 }
 
-func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
-	t.amount = m.Amount
-	switch _, exists := v.Account(m.To); {
-	case m.Amount == 0:
+func checkPay(v view, t *terms, m chain.Pay, amount uint64) chain.Reason {
+	t.spend(amount)
+	switch _, exists := accountOf(v, m.To, t.asset); {
+	case amount == 0:
 		return chain.Malformed
 	case isTopUp(v, m) && v.repairUnderWay():
 		return chain.RepairDue
@@ -183,31 +216,16 @@ func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
 	case m.To.SmallOrder():
 		return chain.UnsafeKey
 	case !exists:
-		return checkOpening(v, t, m.To, m.MaxAccountFee)
+		return checkOpening(v, t, m.To, t.asset, m.MaxAccountFee)
 	}
 	return chain.OK
 }
 
-// checkOpening adds to a move's fee the price of an account for a key that has none.
-func checkOpening(v view, t *terms, key chain.Key, limit uint64) chain.Reason {
-	price := v.Constants().AccountPrice(v.Accounts())
-	switch {
-	case key.SmallOrder():
-		return chain.UnsafeKey
-	case v.Accounts() == abi.MaxAccounts:
-		return chain.AccountsFull
-	case price > limit:
-		return chain.AccountTooDear
-	}
-	t.fee, t.opens = t.fee+price, true
-	return chain.OK
-}
-
-func (d *Draft) pay(m chain.Pay) {
+func (d *Draft) pay(asset chain.AssetNumber, m chain.Pay, amount uint64) {
 	if isTopUp(d.l, m) {
-		d.l.totals.Escrow += m.Amount
+		*d.escrow(asset) += amount
 		return
 	}
-	to, _ := d.l.accounts.find(m.To)
-	d.credit(to, m.Amount)
+	to, _ := d.l.accounts.findPurse(m.To, asset)
+	d.credit(to, amount)
 }

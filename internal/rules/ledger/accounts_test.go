@@ -37,7 +37,7 @@ func TestTheIndexOfAccountsAgreesWithAMap(t *testing.T) {
 			}
 		case !ok:
 			numbers[key], list = len(list), append(list, key)
-			a.open(key, 0)
+			a.open(key, 0, 0)
 		}
 	}
 	for _, s := range a.shards {

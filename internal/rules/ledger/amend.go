@@ -152,7 +152,9 @@ func (l *Ledger) Preimage(hash chain.Hash) (data []byte, ok bool) {
 	return nil, false
 }
 
-func (l *Ledger) councilSigned(m chain.Amend) bool { return m.SignedBy(l.Terms(), l.id) }
+func (l *Ledger) councilApproves(message []byte, approvals []chain.Approval) bool {
+	return l.Terms().Approves(message, approvals)
+}
 
 func (l *Ledger) mayEnact(t *chain.Terms) bool {
 	return t.Follows == l.inForce().Enactment && t.MayFollow(l.Terms()) == nil
@@ -163,7 +165,7 @@ func checkAmend(v view, m chain.Amend) (effect, chain.Reason) {
 	switch {
 	case m.Serial != v.Amended().Serial+1:
 		return nil, chain.WrongSerial
-	case !v.councilSigned(m):
+	case !v.councilApproves(m.ToSign(v.ID()), m.Approvals):
 		return nil, chain.NoQuorum
 	case len(m.Terms) == 0:
 		return func(d *Draft) { d.l.amendment, d.l.pending, d.l.noticeLeft = m.Serial, nil, 0 }, chain.OK
@@ -213,11 +215,15 @@ func checkAmending(v view, used usage, move chain.Move) (effect, chain.Reason) {
 		return checkAmend(v, m)
 	case chain.Piece:
 		return checkPiece(v, m)
+	case chain.ListAsset:
+		return checkListing(v, m)
+	case chain.SetIssuer:
+		return checkSetIssuer(v, m)
 	}
 	return nil, chain.Malformed
 }
 
-// CheckAmending says whether the next block would take an amendment or a piece.
+// CheckAmending says whether the next block would take a move whose kind is Amending.
 func (l *Ledger) CheckAmending(m chain.Move) chain.Reason {
 	_, reason := checkAmending(l, usage{}, m)
 	return reason
@@ -232,7 +238,7 @@ func (d *Draft) countNotice() {
 }
 
 func roomToWithdraw(v view) bool {
-	return fits(v, usage{}, chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}, 0)
+	return fits(v, usage{}, chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}, 0, 0)
 }
 
 func (l *Ledger) noticeIsOver() bool {

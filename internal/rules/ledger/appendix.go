@@ -26,11 +26,11 @@ func checkAppendix(v view) (effect, chain.Reason) {
 }
 
 // appendable is the only epoch that an appendix may concern, or 0 if there is none. This block has closed it,
-// and nothing else is owed or changing: all earlier epochs are paid, there are no debts, and the close has enacted no terms.
+// and nothing else is owed or changing: all earlier epochs are paid, there are no debts in dollars, and the close has enacted no terms.
 func appendable(v view) uint64 {
 	open := v.OpenEpoch()
 	e, _ := v.Epoch(open - 1)
-	if e.ClosedAt != v.Height()+1 || v.PaidEpoch()+1 < e.Number || v.debtCount() > 0 || v.Amended().InForce.Since == open {
+	if e.ClosedAt != v.Height()+1 || v.PaidEpoch()+1 < e.Number || v.InDebtOf(0) || v.Amended().InForce.Since == open {
 		return 0
 	}
 	return e.Number

@@ -83,21 +83,32 @@ func checkKernelMove(v view, t *terms, move chain.Move) chain.Reason {
 	case chain.BuyRoom:
 		t.send([]chain.Message{chain.RoomMessage(app.Number, cells)})
 	case chain.Call:
-		t.send(m.AppMessages(t.sender.Index, app.Number))
+		return sendCall(v, t, m, app.Number)
 	}
 	return chain.OK
 }
 
+// sendCall looks up a call's payee, since an index that its sender had signed could be another's after a restore.
+func sendCall(v view, t *terms, m chain.Call, app uint32) (reason chain.Reason) {
+	parties := chain.Parties{From: t.sender.Index, Payer: t.source.Index}
+	if m.HasPayee() {
+		asset, _ := v.Asset(m.Payee.Asset)
+		parties.Payee, reason = checkRecipient(v, t, m.Payee.Key, asset.Number, m.MaxAccountFee)
+	}
+	t.send(m.MessagesAmong(parties, app))
+	return reason
+}
+
 // needsBlockMessage reports whether a Block message must go before a move's own: it is a call to an application, and either
 // the first of its block, or the first since an account was opened.
-func needsBlockMessage(v view, used usage, m chain.Message) bool {
-	return m.App() > 0 && used.accountsTold != v.Accounts()
+func needsBlockMessage(used usage, m chain.Message, accounts int) bool {
+	return m.App() > 0 && used.accountsTold != accounts
 }
 
 // applyKernelMove does what such a move does before its own messages are admitted.
 func (d *Draft) applyKernelMove(t terms, move chain.Move, id chain.MoveID) {
 	l, apps := d.l, &d.l.applications
-	if needsBlockMessage(l, d.used, *t.message) {
+	if needsBlockMessage(d.used, *t.message, l.Accounts()) {
 		l.clock, d.used.accountsTold = max(l.clock, d.time), l.Accounts()
 		d.admit(chain.BlockMessage(d.height, l.Accounts(), l.clock))
 	}

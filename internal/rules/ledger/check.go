@@ -25,12 +25,21 @@ type view interface {
 	debitsAfter(height uint64, a chain.Account) uint64
 
 	Account(chain.Key) (Account, bool)
+	Purse(chain.Key, chain.AssetNumber) (Account, bool)
+	assetOf(chain.Account) chain.AssetNumber
 	Accounts() int
 	Seat(chain.Key) (Seat, bool)
 	seatAt(chain.Account) (Seat, bool)
 	Seats() []Seat // a copy
 	seatFor(chain.Key) bool
 	Unbonding(chain.Account) Unbonding
+
+	Asset(chain.AssetID) (Asset, bool)
+	AssetAt(chain.AssetNumber) Asset
+	AssetNamed(symbol string) (Asset, bool)
+	Assets() int
+	AssetSerial() uint64
+	Books(chain.AssetNumber) chain.Books
 
 	Application(chain.AppID) (Application, bool)
 	Applications() uint32
@@ -48,10 +57,10 @@ type view interface {
 	stepsDrawn() uint64
 	payee(epoch uint64, number uint32, r chain.Record) chain.Account
 	refundsOf(chain.PayPage) []chain.Refund
-	escrowFor(epoch uint64) uint64
+	escrowAfter(_ chain.AssetNumber, epoch uint64) uint64
 	KeepsDebts() bool
-	DebtSum() uint64
 	debtCount() int
+	InDebtOf(chain.AssetNumber) bool
 	repairUnderWay() bool
 
 	playing(id uint64) bool
@@ -71,7 +80,7 @@ type view interface {
 	Settlement() (_ chain.Settlement, due bool)
 
 	Amended() chain.Amended
-	councilSigned(chain.Amend) bool
+	councilApproves(message []byte, _ []chain.Approval) bool
 	mayEnact(*chain.Terms) bool
 	wantsPiece(chain.Hash) chain.Reason
 	upgradable() bool
@@ -91,7 +100,7 @@ type usage struct {
 	withdrawals          uint64
 	sales                int
 	accountsTold         int  // what the block's last Block message said, or 0
-	amended              bool // It has an amendment or a piece.
+	amended              bool // It has a move whose kind is Amending.
 	held                 bool // It has a hold.
 
 	claimers []chain.Account // the seats that have claimed

@@ -15,7 +15,7 @@ import (
 // The ledger cannot tell a thief's debt from an honest one. So it pays none until the escrow covers them all, and
 // meanwhile takes no deposit, which would help to cover the thief's. A repair may write off those of named payees.
 
-// debts are those of one escrow, oldest first. They are among the counters: the list is only ever
+// debts are those of one escrow, oldest first. The list is only ever
 // appended to, cut at its start or replaced, so putting back the struct undoes a draft.
 type debts struct {
 	list []chain.Debt
@@ -37,66 +37,71 @@ func (l *Ledger) KeepsDebts() bool {
 	return l.constants.Has(chain.Debts) || l.pending != nil && l.pending.terms.Constants.Has(chain.Debts) || l.InDebt()
 }
 
-// InDebt reports whether there is any debt.
-func (l *Ledger) InDebt() bool { return len(l.debts.list) > 0 }
+// InDebt reports whether there is any debt, in any asset.
+func (l *Ledger) InDebt() bool { return l.debtCount() > 0 }
 
-// Debts lists them, oldest first. The list is for reading only, and no later block changes it.
-func (l *Ledger) Debts() []chain.Debt { return slices.Clip(l.debts.list) }
-
-// DebtSum is what they add up to, or the largest uint64.
-func (l *Ledger) DebtSum() uint64 { return l.debts.sum }
-
-func (l *Ledger) debtCount() int { return len(l.debts.list) }
-
-// Lacking is the least top-up that lets the escrow pay all that has been proved against it, on any edition.
-func (l *Ledger) Lacking() uint64 { return max(l.Shortfall(), left(l.debts.sum, l.escrowForDebts())) }
-
-// NextEpochInDebt is the first epoch from one on that has a debt, or 0.
-func (l *Ledger) NextEpochInDebt(from uint64) uint64 {
-	i, _ := slices.BinarySearchFunc(l.debts.list, from, func(d chain.Debt, epoch uint64) int { return cmp.Compare(d.Epoch, epoch) })
-	if i == len(l.debts.list) {
-		return 0
-	}
-	return l.debts.list[i].Epoch
+// InDebtOf reports whether an asset has any.
+func (l *Ledger) InDebtOf(asset chain.AssetNumber) bool {
+	return len(l.assets.books[asset].debts.list) > 0
 }
 
-// escrowForDebts leaves out every deposit that may yet be refunded.
-func (l *Ledger) escrowForDebts() uint64 {
-	escrow := l.totals.Escrow
-	for _, unpaid := range l.after(l.PaidEpoch()) {
-		escrow = left(escrow, unpaid.held)
-	}
-	return escrow
+// DebtsOf lists an asset's, oldest first. The list is for reading only, and no later block changes it.
+func (l *Ledger) DebtsOf(asset chain.AssetNumber) []chain.Debt {
+	return slices.Clip(l.assets.books[asset].debts.list)
 }
 
-// covers reports whether the escrow can pay a page's sum. A refund returns money that was set aside, so it does not wait behind the debts.
-func covers(v view, m chain.PayPage, sum uint64) bool {
-	if m.Number < chain.FirstDepositPage {
-		sum = saturatingAdd(sum, v.DebtSum())
+// Debts lists those in dollars.
+func (l *Ledger) Debts() []chain.Debt { return l.DebtsOf(0) }
+
+// DebtSum is what those add up to, or the largest uint64.
+func (l *Ledger) DebtSum() uint64 { return l.Books(0).Debts }
+
+func (l *Ledger) debtCount() (count int) {
+	for i := range l.assets.books {
+		count += len(l.assets.books[i].debts.list)
 	}
-	return sum <= v.escrowFor(m.Epoch)
+	return count
 }
 
-// owe takes a page that the escrow does not cover.
-func (d *Draft) owe(payouts []chain.Payout, refunds []chain.Refund) {
-	for _, p := range payouts {
-		if p.Paid() {
-			d.l.debts.add(chain.Debt{Epoch: p.Epoch, Number: p.Number, Status: p.Status, Payee: p.Payee, Amount: p.Amount})
-			p.Status = chain.Owed
+// Lacking is the least top-up that lets the escrow of dollars pay all that has been proved against it, on any edition.
+func (l *Ledger) Lacking() uint64 { return l.LackingOf(0) }
+
+// LackingOf is Lacking for any asset.
+func (l *Ledger) LackingOf(asset chain.AssetNumber) uint64 {
+	lacking := left(l.Books(asset).Debts, l.escrowAfter(asset, l.PaidEpoch()))
+	if asset == 0 {
+		return max(lacking, l.Shortfall())
+	}
+	return lacking
+}
+
+// NextEpochInDebt is the first epoch from one on that has a debt in any asset, or 0.
+func (l *Ledger) NextEpochInDebt(from uint64) (epoch uint64) {
+	for asset := range l.assets.books {
+		list := l.assets.books[asset].debts.list
+		i, _ := slices.BinarySearchFunc(list, from, func(d chain.Debt, epoch uint64) int { return cmp.Compare(d.Epoch, epoch) })
+		if i < len(list) && (epoch == 0 || list[i].Epoch < epoch) {
+			epoch = list[i].Epoch
 		}
-		d.outcome.Payouts = append(d.outcome.Payouts, p)
 	}
-	for _, r := range refunds {
-		d.l.debts.add(chain.Debt{Epoch: r.Epoch, Number: r.Message, Status: r.Status, Payee: r.Payee, Amount: r.Amount})
-	}
+	return epoch
 }
 
-// checkSolvent refuses the moves that would put a newcomer's money behind the debts, and those that would lengthen their list without end.
-func checkSolvent(v view, move chain.Move) chain.Reason {
-	switch kind, count := move.Kind(), v.debtCount(); {
-	case chain.NeedsAssets(move):
-		return chain.NotEnabled
-	case count > 0 && (kind == chain.KindDeposit || chain.Quoted(move)), count >= chain.MaxDebts && kind == chain.KindWithdraw:
+// covers reports whether an escrow can pay its sum on a page. A refund returns money that was set aside, so it does not wait behind the debts.
+func covers(v view, m chain.PayPage, asset chain.AssetNumber, sum uint64) bool {
+	if m.Number < chain.FirstDepositPage {
+		sum = saturatingAdd(sum, v.Books(asset).Debts)
+	}
+	return sum <= v.escrowAfter(asset, m.Epoch)
+}
+
+func (d *Draft) owe(debt chain.Debt) { d.books(d.l.assetOf(debt.Payee)).debts.add(debt) }
+
+// checkSolvent refuses the moves that would put a newcomer's money behind an asset's debts, and those that would lengthen their list without end.
+func checkSolvent(v view, asset chain.AssetNumber, move chain.Move) chain.Reason {
+	switch kind := move.Kind(); {
+	case !v.InDebtOf(asset):
+	case kind == chain.KindDeposit, chain.Quoted(move), kind == chain.KindWithdraw && v.debtCount() >= chain.MaxDebts:
 		return chain.EscrowShort
 	}
 	return chain.OK
@@ -118,69 +123,79 @@ func (l *Ledger) RepairIsPending() bool {
 // A repair does not, or a thief could keep the guest that is to be replaced for ever.
 func (l *Ledger) debtsHoldTerms() bool { return l.InDebt() && !l.RepairIsPending() }
 
-// settleDebts follows a block's entries.
+// settleDebts follows a block's entries. The assets in debt have equal shares of the block, so that none waits for another's list.
 func (d *Draft) settleDebts() {
 	l := d.l
-	if !l.InDebt() {
-		return
+	var inDebt []chain.AssetNumber
+	for asset := range chain.AssetNumber(l.Assets()) {
+		if l.InDebtOf(asset) {
+			inDebt = append(inDebt, asset)
+		}
 	}
-	d.outcome.Debts.Oldest = l.debts.list[0].Epoch
-	if d.writeOff(); len(d.outcome.Debts.WrittenOff) == 0 && l.debts.sum <= l.escrowForDebts() {
-		d.payDebts()
-	}
-	if d.outcome.Debts.Sum = l.debts.sum; !l.InDebt() {
-		l.debts = debts{} // This lets go of the list's memory.
+	d.outcome.Debts.Oldest = l.NextEpochInDebt(0)
+	for _, asset := range inDebt {
+		b, share := d.books(asset), chain.BlockDebts/len(inDebt)
+		if !d.writeOff(&b.debts, share) && l.LackingOf(asset) == 0 {
+			d.payDebts(&b.debts, share)
+		}
+		if len(b.debts.list) == 0 {
+			b.debts = debts{} // This lets go of the list's memory.
+		}
 	}
 }
 
-// writeOff drops the oldest withdrawals that are owed to a payee whom the terms in force name, and are of an epoch before those terms.
-func (d *Draft) writeOff() {
+// reportDebts ends a block. Its appendix may have brought the first debts of another asset than dollars.
+func (d *Draft) reportDebts() {
+	out := &d.outcome.Debts
+	out.Oldest, out.Sum = cmp.Or(out.Oldest, d.l.NextEpochInDebt(0)), d.l.DebtSum()
+}
+
+// writeOff drops the oldest withdrawals that are owed to a key that the terms in force name, and are of an epoch before those terms.
+func (d *Draft) writeOff(b *debts, most int) (dropped bool) {
 	l, out, now := d.l, &d.outcome.Debts, d.l.inForce()
-	named := map[chain.Account]bool{}
+	named := map[chain.Key]bool{}
 	for _, key := range now.terms.WriteOff {
-		if account, ok := l.accounts.find(key); ok {
-			named[account] = true
-		}
+		named[key] = true
 	}
 	struck := func(debt chain.Debt) bool {
-		return debt.Epoch < now.Since && debt.Status == abi.Accepted && named[debt.Payee]
+		return debt.Epoch < now.Since && debt.Status == abi.Accepted && named[l.accounts.key(debt.Payee)]
 	}
-	if len(named) == 0 || !slices.ContainsFunc(l.debts.list, struck) {
-		return
+	if len(named) == 0 || !slices.ContainsFunc(b.list, struck) {
+		return false
 	}
 	var kept debts
-	for _, debt := range l.debts.list {
-		if len(out.WrittenOff) < chain.BlockDebts && struck(debt) {
-			out.WrittenOff = append(out.WrittenOff, debt)
+	for _, debt := range b.list {
+		if most > 0 && struck(debt) {
+			out.WrittenOff, most = append(out.WrittenOff, debt), most-1
 		} else {
 			kept.add(debt)
 		}
 	}
-	l.debts = kept
+	*b = kept
+	return true
 }
 
 // payDebts pays the oldest. The escrow covers them all, so their sum is exact.
-func (d *Draft) payDebts() {
-	l, out := d.l, &d.outcome
-	due := l.debts.list[:min(len(l.debts.list), chain.BlockDebts)]
+func (d *Draft) payDebts(b *debts, most int) {
+	out, due := &d.outcome, b.list[:min(len(b.list), most)]
 	for _, debt := range due {
-		d.credit(debt.Payee, debt.Amount)
-		l.totals.Escrow, l.debts.sum = l.totals.Escrow-debt.Amount, l.debts.sum-debt.Amount
-		if debt.Status == abi.Accepted {
+		d.payOut(debt.Payee, debt.Amount)
+		if b.sum -= debt.Amount; debt.Status == abi.Accepted {
 			out.Debts.Paid = append(out.Debts.Paid, debt)
 		} else {
 			out.Refunds = append(out.Refunds, chain.Refund{Epoch: debt.Epoch, Message: debt.Number, Status: debt.Status, Payee: debt.Payee, Amount: debt.Amount})
 		}
 	}
-	l.debts.list = l.debts.list[len(due):]
+	b.list = b.list[len(due):]
 }
 
+// writeDebts writes those in dollars.
 func (l *Ledger) writeDebts(w *wire.Writer) {
-	if l.InDebt() {
-		wire.WriteList(w, l.debts.list, chain.Debt.Write)
+	if l.InDebtOf(0) {
+		wire.WriteList(w, l.Debts(), chain.Debt.Write)
 	}
 }
 
 func (l *Ledger) readDebts(r *wire.Reader) {
-	l.debts.add(wire.ReadList(r, chain.DebtSize, chain.ReadDebt)...)
+	l.assets.books[0].debts.add(wire.ReadList(r, chain.DebtSize, chain.ReadDebt)...)
 }

@@ -18,12 +18,13 @@ type Draft struct {
 	entries []chain.Entry
 	outcome chain.Outcome
 
-	used     usage
-	recorded uint64 // for the header
-	noTick   bool   // See WithholdTick.
-	unpaid   bool   // A closed epoch was unpaid when the block began.
-	counts   bool   // See NextTickCounts.
-	tick     bool   // It is set by advance.
+	used      usage
+	recorded  uint64 // for the header
+	noTick    bool   // See WithholdTick.
+	unpaid    bool   // A closed epoch was unpaid when the block began.
+	counts    bool   // See NextTickCounts.
+	ownsBooks bool   // The ledger's list of books is this draft's own copy.
+	tick      bool   // It is set by advance.
 }
 
 // Draft starts the next block, at the leader's time in Unix milliseconds.
@@ -135,6 +136,8 @@ func (d *Draft) endBlock() *chain.Block {
 		l.keeping = 0
 	}
 	out.Messages, out.Charges = nilIfEmpty(out.Messages), nilIfEmpty(out.Charges)
+	d.reportDebts()
+	d.reportBooks()
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
 	out.Standing, out.Progress, out.Amended = l.Standing(), l.Progress(), l.Amended()
 	l.head = chain.Header{

@@ -152,7 +152,7 @@ func (w *world) tell(b *chain.Block) {
 		if open.Messages++; m.Kind == abi.Withdraw {
 			open.Withdrawals++
 		}
-		if m.Kind == abi.Deposit && open.Contract == abi.RefundContract {
+		if m.Kind == abi.Deposit && open.Contract >= abi.RefundContract {
 			open.Deposits, open.deposits = open.Deposits+1, append(open.deposits, m.Amount)
 		}
 	}

@@ -43,11 +43,17 @@ func (l *Ledger) CheckInvariants() error {
 		if !maps.Equal(spent, e.spent) {
 			return fmt.Errorf("the sales of epoch %d come to %v, and not %v", e.Number, spent, e.spent)
 		}
-		var held uint64
+		held := map[chain.AssetNumber]uint64{}
 		for _, d := range e.deposits {
-			held += d.amount
+			held[l.assetOf(d.from)] += d.amount
 		}
-		if held != e.held || e.PaidAt > 0 && e.deposits != nil {
+		for asset, b := range l.assets.books {
+			i := slices.IndexFunc(b.held, func(h heldDeposits) bool { return h.epoch == e.Number })
+			if want := held[chain.AssetNumber(asset)]; asset > 0 && e.PaidAt == 0 && (i < 0 && want > 0 || i >= 0 && b.held[i].sum != want) {
+				return fmt.Errorf("asset %d holds %v for the deposits %v of epoch %d", asset, b.held, e.deposits, e.Number)
+			}
+		}
+		if held[0] != e.held || e.PaidAt > 0 && e.deposits != nil {
 			return fmt.Errorf("epoch %d holds %d for the deposits %v", e.Number, e.held, e.deposits)
 		}
 		if shown, _ := l.Epoch(e.Number); shown.sales != nil || shown.spent != nil || shown.deposits != nil {
@@ -118,7 +124,7 @@ func (l *Ledger) UnrecordedWeight() uint64 { return l.unrecorded().weight }
 
 // Admit adds a move's message to the block if there is room, without its id or its fee.
 func (d *Draft) Admit(m chain.Message) bool {
-	if d.Room() == 0 || !fits(d.l, d.used, m, 0) {
+	if d.Room() == 0 || !fits(d.l, d.used, m, 0, 0) {
 		return false
 	}
 	d.used.moves++

@@ -30,6 +30,7 @@ type Ledger struct {
 	file  []byte       // of its guest
 
 	authority chain.Key
+	founded   assets // as the genesis has them
 
 	counters
 	accounts  *accounts
@@ -54,7 +55,7 @@ type counters struct {
 	totals Totals
 	state  chain.StateRoot // the last confirmed end state
 	inbox  inbox
-	debts  debts
+	assets assets
 	pace
 	voteClock
 	witnessing
@@ -64,7 +65,7 @@ type counters struct {
 	backlog   load            // of the closed epochs that are not recorded
 }
 
-// Totals is the money that belongs to no account.
+// Totals is the cents that belongs to no account.
 type Totals struct{ Escrow, Fees, Burnt uint64 }
 
 // New returns the ledger before its first block.
@@ -84,14 +85,17 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		references: newWindow[reference](),
 		stamps:     map[uint32][]uint32{},
 	}
-	l.pace = l.hourlyPace()
+	l.pace, l.founded = l.hourlyPace(), foundAssets(g)
+	l.assets = l.founded
 	for i, a := range g.Accounts {
 		l.accounts.founders[i] = a.Key
 		l.accounts.balances.push(a.Ledger)
 		l.accounts.lastFree.push(0)
-		l.totals.Escrow += a.Kestrel
+		if l.accounts.setAsset(chain.Account(i), a.Asset); a.Asset == 0 {
+			l.totals.Escrow += a.Kestrel
+		}
 	}
-	if err := l.accounts.index(); err != nil {
+	if err := cmp.Or(l.accounts.index(), l.accounts.checkOwners()); err != nil {
 		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	for _, s := range g.Seats {

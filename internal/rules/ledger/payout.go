@@ -68,7 +68,7 @@ func (l *Ledger) Shortfall() uint64 {
 		return 0
 	}
 	e := l.epoch(l.PaidEpoch() + 1)
-	return e.Unfunded - min(e.Unfunded, l.escrowFor(e.Number))
+	return e.Unfunded - min(e.Unfunded, l.escrowAfter(0, e.Number))
 }
 
 // canPay makes the checks of a page that need only its number.
@@ -86,7 +86,7 @@ func canPay(v view, epoch uint64, number uint32) chain.Reason {
 		return chain.Malformed
 	case !e.unpaid.has(number):
 		return chain.Duplicate
-	case e.unfunded.has(number) && e.Unfunded > v.escrowFor(epoch) && !v.KeepsDebts():
+	case e.unfunded.has(number) && e.Unfunded > v.escrowAfter(0, epoch) && !v.KeepsDebts():
 		return chain.OverEscrow
 	}
 	return chain.OK
@@ -105,8 +105,8 @@ func checkPage(v view, m chain.PayPage) chain.Reason {
 	return chain.OK
 }
 
-// checkPayout lets a page be paid whole or not at all. One that the escrow cannot cover becomes debts.
-// On an older edition it stays unpaid, but its first proof is not refused. Every replica then
+// checkPayout lets each asset's records on a page be paid all or not at all. Those that its escrow cannot cover become debts.
+// On an older edition the page stays unpaid, but its first proof is not refused. Every replica then
 // knows why it is unpaid, and no validator is asked for it again in vain.
 func checkPayout(v view, used usage, m chain.PayPage) (effect, chain.Reason) {
 	if reason := checkPage(v, m); reason != chain.OK {
@@ -119,46 +119,66 @@ func checkPayout(v view, used usage, m chain.PayPage) (effect, chain.Reason) {
 	} else {
 		refunds = v.refundsOf(m)
 	}
-	var sum uint64
-	for _, r := range refunds {
-		sum += r.Amount
-	}
-	for _, p := range payouts {
-		if p.Paid() {
-			sum = saturatingAdd(sum, p.Amount)
-		}
+	sums := sumByAsset(v, payouts, refunds)
+	short := map[chain.AssetNumber]bool{}
+	for asset, sum := range sums {
+		short[asset] = !covers(v, m, asset, sum)
 	}
 	switch {
-	case covers(v, m, sum):
-	case used.appendix: // This block has dealt with its debts, so the page waits for the next.
+	case short[0] && used.appendix: // This block has dealt with its debts, so the page waits for the next.
 		return nil, chain.Early
-	case v.KeepsDebts():
-		return func(d *Draft) {
-			d.owe(payouts, refunds)
-			d.notePage(m)
-			d.markPaid(m.Epoch, m.Number, sum)
-		}, chain.OK
-	default:
+	case short[0] && !v.KeepsDebts():
 		return func(d *Draft) {
 			e := d.remember(m.Epoch)
-			e.Unfunded, e.unfunded = saturatingAdd(e.Unfunded, sum), e.unfunded.with(m.Number)
+			e.Unfunded, e.unfunded = saturatingAdd(e.Unfunded, sums[0]), e.unfunded.with(m.Number)
 		}, chain.OK
 	}
 	return func(d *Draft) {
-		for _, p := range payouts {
-			if p.Paid() {
-				d.credit(p.Payee, p.Amount)
-			}
-		}
-		for _, r := range refunds {
-			d.credit(r.Payee, r.Amount)
-		}
-		d.l.totals.Escrow -= sum
-		d.outcome.Refunds = append(d.outcome.Refunds, refunds...)
-		d.outcome.Payouts = append(d.outcome.Payouts, payouts...)
+		d.payOrOwe(payouts, refunds, short)
 		d.notePage(m)
-		d.markPaid(m.Epoch, m.Number, sum)
+		d.markPaid(m.Epoch, m.Number, sums[0])
 	}, chain.OK
+}
+
+// sumByAsset is what a page asks of each escrow. It always has dollars.
+func sumByAsset(v view, payouts []chain.Payout, refunds []chain.Refund) map[chain.AssetNumber]uint64 {
+	sums := map[chain.AssetNumber]uint64{0: 0}
+	add := func(payee chain.Account, amount uint64) {
+		asset := v.assetOf(payee)
+		sums[asset] = saturatingAdd(sums[asset], amount)
+	}
+	for _, r := range refunds {
+		add(r.Payee, r.Amount)
+	}
+	for _, p := range payouts {
+		if p.Paid() {
+			add(p.Payee, p.Amount)
+		}
+	}
+	return sums
+}
+
+// payOrOwe takes a page's records. Those of the assets that are short become debts.
+func (d *Draft) payOrOwe(payouts []chain.Payout, refunds []chain.Refund, short map[chain.AssetNumber]bool) {
+	for _, p := range payouts {
+		switch {
+		case !p.Paid():
+		case short[d.l.assetOf(p.Payee)]:
+			d.owe(chain.Debt{Epoch: p.Epoch, Number: p.Number, Status: p.Status, Payee: p.Payee, Amount: p.Amount})
+			p.Status = chain.Owed
+		default:
+			d.payOut(p.Payee, p.Amount)
+		}
+		d.outcome.Payouts = append(d.outcome.Payouts, p)
+	}
+	for _, r := range refunds {
+		if short[d.l.assetOf(r.Payee)] {
+			d.owe(chain.Debt{Epoch: r.Epoch, Number: r.Message, Status: r.Status, Payee: r.Payee, Amount: r.Amount})
+		} else {
+			d.payOut(r.Payee, r.Amount)
+			d.outcome.Refunds = append(d.outcome.Refunds, r)
+		}
+	}
 }
 
 // saturatingAdd stops at the largest uint64, which is more than all the money there is.

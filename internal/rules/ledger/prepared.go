@@ -12,7 +12,7 @@ import (
 type Prepared struct {
 	chain.Entry
 	id chain.MoveID
-	// These are guesses at the numbers of its accounts. Each use compares the key, so a wrong one costs only time.
+	// These are guesses at the numbers of its accounts. Each use compares the key and the asset, so a wrong one costs only time.
 	sender, recipient chain.Account
 }
 
@@ -78,7 +78,7 @@ func (l *Ledger) ScreenPrepared(p *Prepared) chain.Reason { return screen(moveVi
 
 // indexNear finds an account's number, given a guess at it.
 func (l *Ledger) indexNear(key chain.Key, guess chain.Account) (chain.Account, bool) {
-	if int(guess) < l.accounts.len() && l.accounts.key(guess) == key {
+	if int(guess) < l.accounts.len() && l.accounts.is(guess, key, 0) {
 		return guess, true
 	}
 	return l.accounts.find(key)

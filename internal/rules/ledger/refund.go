@@ -25,8 +25,15 @@ const depositSize = 4 + 4 + 8
 // refunds reports whether the epoch's deposits have records.
 func (e Epoch) refunds() bool { return e.Contract >= abi.RefundContract }
 
-func (e *Epoch) addDeposit(d deposit) {
-	e.deposits, e.held = append(e.deposits, d), e.held+d.amount
+// addDeposit takes one of the open epoch's.
+func (d *Draft) addDeposit(added deposit) {
+	l, open := d.l, d.l.open()
+	open.deposits = append(open.deposits, added)
+	if asset := l.assetOf(added.from); asset == 0 {
+		open.held += added.amount
+	} else {
+		d.books(asset).hold(open.Number, l.PaidEpoch(), added.amount)
+	}
 }
 
 // refundsOf lists the deposits on a page that their records do not accept.
@@ -39,16 +46,6 @@ func (l *Ledger) refundsOf(m chain.PayPage) (refunds []chain.Refund) {
 		}
 	}
 	return refunds
-}
-
-// escrowFor is how much of the escrow an epoch's pages may take. Later epochs' deposits may yet
-// be refunded, so they are not part of it. A guest that makes no money never needs them.
-func (l *Ledger) escrowFor(epoch uint64) uint64 {
-	escrow := l.totals.Escrow
-	for _, later := range l.after(epoch) {
-		escrow -= later.held
-	}
-	return escrow
 }
 
 // isTopUp reports whether a payment goes into the escrow. That is how a shortfall is covered. It needs no
@@ -78,12 +75,13 @@ func (l *Ledger) writeDeposits(w *wire.Writer) {
 	}
 }
 
+// readDeposits leaves their sums to sumDeposits.
 func (l *Ledger) readDeposits(r *wire.Reader) {
 	for i := range l.epochs {
 		e := &l.epochs[i]
 		e.Contract, e.Deposits = r.U32(), r.U32()
 		for range r.Len(depositSize) {
-			e.addDeposit(deposit{r.U32(), chain.Account(r.U32()), r.U64()})
+			e.deposits = append(e.deposits, deposit{r.U32(), chain.Account(r.U32()), r.U64()})
 		}
 		if e.PaidAt == 0 && len(e.deposits) != int(e.Deposits) {
 			r.Fail()

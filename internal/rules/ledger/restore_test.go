@@ -12,7 +12,7 @@ func TestASnapshotWhoseListsDoNotMatchIsRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*Ledger){
 		"no balance":  func(l *Ledger) { l.accounts.balances.pop() },
 		"no lastFree": func(l *Ledger) { l.accounts.lastFree.pop() },
-		"a key twice": func(l *Ledger) { l.accounts.open(chain.Key{'a'}, 0) },
+		"a key twice": func(l *Ledger) { l.accounts.open(chain.Key{'a'}, 0, 0) },
 		"no epoch":    func(l *Ledger) { l.epochs = nil },
 	} {
 		spoilt, _ := New(g, nil)

@@ -105,6 +105,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(debtsSection, l.writeDebts)
 	tail.Section(witnessesSection, l.writeWitnessing)
 	tail.Section(rollingSection, l.writeRolling)
+	tail.Section(assetsSection, l.writeAssets)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -157,8 +158,10 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if r.B32() != l.id {
 		return nil, errors.New("the snapshot is of another chain")
 	}
-	next := &Ledger{id: l.id, first: l.first, file: l.file, authority: l.authority, judge: l.judge, gameByID: map[uint64]*dispute{}}
+	next := &Ledger{id: l.id, first: l.first, file: l.file, authority: l.authority, founded: l.founded, judge: l.judge, gameByID: map[uint64]*dispute{}}
 	next.counters = readCounters(r)
+	next.assets = l.founded
+	next.assets.books = slices.Clone(l.founded.books)
 	next.enacted = []enacted{{terms: l.first}}
 	next.seats = map[chain.Account]Seat{}
 	for _, seat := range wire.ReadList(r, 92, readSeat) {
@@ -200,7 +203,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		unbondingSection:    next.readLaterUnbonding,
 		unrefundableSection: next.readUnrefundable, applicationsSection: next.readApplications,
 		votesSection: next.readVotes, witnessesSection: next.readWitnessing,
-		rollingSection: next.readRolling,
+		rollingSection: next.readRolling, assetsSection: next.readAssets,
 	})
 	err := r.Done()
 	if err == nil {
@@ -210,6 +213,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		return nil, fmt.Errorf("reading a ledger snapshot: %w", err)
 	}
 	next.constants = next.Terms().Constants
+	next.sumDeposits()
 	next.recallFeeRise()
 	next.sumBacklog()
 	next.regrow()

@@ -12,15 +12,18 @@ import (
 
 // terms are what a valid user move takes from its payer's ledger balance.
 type terms struct {
-	sender  Account         // as it is before the move
-	payer   Account         // the sender, or the provider whose quote is taken
-	amount  uint64          // goes to a recipient, a seat or the escrow
+	sender  Account // as it is before the move
+	payer   Account // the sender, or the provider whose quote is taken
+	source  Account // the sender's account of the move's asset; for a mint that has none, the sender
+	asset   chain.AssetNumber
+	amount  uint64          // cents that go to a recipient, a seat or the escrow, or are burnt
+	units   uint64          // likewise of another asset, from the source
 	fee     uint64          // goes to the fees, and includes the tip
 	staked  uint64          // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
-	free    bool            // it is the sender's free withdrawal or free rekey of this period
+	free    bool            // it is the source's free withdrawal or free rekey of this period
 	message *chain.Message  // for the inbox, if the move has one
 	before  []chain.Message // These go just before it, and each takes a slot and abi.BasicAllowance.
-	opens   bool            // The fee includes the price of the recipient's account.
+	opens   opening         // The fee includes the price of these.
 }
 
 // send gives a move its messages. The last is its own.
@@ -34,37 +37,20 @@ func (t terms) cost() uint64 { return max(t.amount+t.fee, t.staked) - t.staked }
 
 func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	sender, _ := v.Account(e.Sender)
-	t, reason := terms{sender: sender, payer: sender, fee: v.moveFee(e.Expiry)}, chain.OK
+	t := terms{sender: sender, payer: sender, source: sender, fee: v.moveFee(e.Expiry)}
 	if !e.Reference.IsZero() && v.referenceUsed(reference{sender.Index, e.Reference}) {
 		return t, chain.ReferenceTaken // The replica finds out whether it was by the same payment.
 	}
 	if x := chain.ExtrasOf(e.Move); x != (chain.Extras{}) && !v.Constants().Has(chain.MoveExtras) {
 		return t, chain.NotEnabled
 	}
-	if reason := checkSolvent(v, e.Move); reason != chain.OK {
+	if reason := checkAsset(v, &t, e.Move); reason != chain.OK {
 		return t, reason
 	}
-	switch m := e.Move.(type) {
-	case chain.Pay:
-		reason = checkPay(v, &t, m)
-	case chain.Stake:
-		reason = checkStake(v, &t, m.Amount)
-	case chain.Unstake:
-		reason = checkUnstake(v, &t, m.Amount)
-	case chain.Rekey:
-		reason = checkRekey(v, &t, m.Key)
-	case chain.Deposit:
-		t.amount, reason = m.Amount, checkMessage(v, &t, abi.Deposit, m.To, m.Amount, m.MaxAccountFee)
-	case chain.Transfer:
-		reason = checkMessage(v, &t, abi.Transfer, m.To, m.Amount, m.MaxAccountFee)
-	case chain.Withdraw:
-		reason = checkWithdrawal(v, &t, m, e.Tip)
-	case chain.Call:
-		reason = checkCall(v, &t, m)
-	case chain.Deploy, chain.BuyRoom:
-		reason = checkKernelMove(v, &t, m)
+	if reason := checkSolvent(v, t.asset, e.Move); reason != chain.OK {
+		return t, reason
 	}
-	if reason != chain.OK {
+	if reason := checkKind(v, &t, e); reason != chain.OK {
 		return t, reason
 	}
 	if e.Conditions.Free && (!t.free || e.Tip > 0) {
@@ -76,7 +62,7 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	// All the money there is fits in a uint64, so a sum that does not is more than anyone has.
 	fee, feeOverflow := bits.Add64(t.fee, e.Tip, 0)
 	cost, costOverflow := bits.Add64(fee, t.amount, 0)
-	if feeOverflow+costOverflow > 0 || cost > t.payer.Balance+t.staked {
+	if feeOverflow+costOverflow > 0 || cost > t.payer.Balance+t.staked || t.units > t.source.Balance {
 		return t, chain.NoFunds
 	}
 	if e.Conditions.LeavesFee && t.payer.Balance+t.staked-cost < v.Constants().MoveFee {
@@ -86,12 +72,48 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	return t, chain.OK
 }
 
+// checkKind makes the checks that are a kind's own.
+func checkKind(v view, t *terms, e chain.Entry) chain.Reason {
+	amount := chain.SumOf(e.Move).Units
+	switch m := e.Move.(type) {
+	case chain.Pay:
+		return checkPay(v, t, m, amount)
+	case chain.Stake:
+		return checkStake(v, t, m.Amount)
+	case chain.Unstake:
+		return checkUnstake(v, t, m.Amount)
+	case chain.Rekey:
+		return checkRekey(v, t, m.Key)
+	case chain.Deposit:
+		t.spend(amount)
+		return checkMessage(v, t, abi.Deposit, m.To, amount, m.MaxAccountFee)
+	case chain.Transfer:
+		return checkMessage(v, t, abi.Transfer, m.To, amount, m.MaxAccountFee)
+	case chain.Withdraw:
+		return checkWithdrawal(v, t, m, amount, e.Tip)
+	case chain.Call:
+		return checkCall(v, t, m)
+	case chain.Deploy, chain.BuyRoom:
+		return checkKernelMove(v, t, m)
+	case chain.Mint:
+		return checkMint(v, t, m)
+	case chain.Burn:
+		return checkBurn(v, t, m)
+	}
+	return chain.Malformed
+}
+
 // Estimate is what a user move would cost if it were the next one to be applied.
 type Estimate struct {
-	// Cost is what it takes from the ledger balance of its sender, or of the provider who buys it.
+	// Cost is the cents that it takes from the ledger balance of its sender, or of the provider who buys it.
 	Cost uint64
-	// Free says that it is its sender's free withdrawal, or free rekey, of this period.
+	// Free says that it is its source's free withdrawal, or free rekey, of this period.
 	Free bool
+	// Source is the sender's account of the move's asset. If that is a purse, the move takes Units from its ledger balance.
+	Source Account
+	Units  uint64
+	// OpensPurse says that it needs room in the inbox as a transfer does, whatever its kind.
+	OpensPurse bool
 }
 
 // Estimate checks a user move that has passed Screen, as a draft would. It leaves
@@ -113,7 +135,7 @@ func (l *Ledger) EstimatePrepared(e *Prepared) (Estimate, chain.Reason) {
 	if e.Move.Kind() == chain.KindUnstake && l.disarms(e.Sender, t.staked) {
 		return Estimate{}, chain.Locked
 	}
-	return Estimate{Cost: t.cost(), Free: t.free}, chain.OK
+	return Estimate{Cost: t.cost(), Free: t.free, Source: t.source, Units: t.units, OpensPurse: t.opens.purse != 0}, chain.OK
 }
 
 func checkUserMove(v view, used usage, e chain.Entry, id chain.MoveID) (effect, chain.Reason) {
@@ -125,7 +147,7 @@ func checkUserMove(v view, used usage, e chain.Entry, id chain.MoveID) (effect, 
 	case reason != chain.OK:
 		return nil, reason
 	case used.moves+uint64(len(t.before)) >= v.Constants().BlockMoves,
-		t.message != nil && !fits(v, used, *t.message, uint64(len(t.before))),
+		!hasRoom(v, used, &t),
 		chain.Quoted(e.Move) && used.sales == chain.MaxBlockSales:
 		return nil, chain.Busy
 	}
@@ -133,6 +155,9 @@ func checkUserMove(v view, used usage, e chain.Entry, id chain.MoveID) (effect, 
 	return func(d *Draft) {
 		l := d.l
 		d.setBalance(t.payer.Index, t.payer.Balance-t.cost())
+		if t.units > 0 {
+			d.setBalance(t.source.Index, t.source.Balance-t.units)
+		}
 		l.totals.Fees += t.fee
 		d.outcome.Charges = append(d.outcome.Charges, chain.Charge{Fee: t.fee, Debit: t.cost()})
 		d.applyUserMove(t, move, id)
@@ -145,14 +170,12 @@ func checkUserMove(v view, used usage, e chain.Entry, id chain.MoveID) (effect, 
 
 // applyUserMove does all that a move does, once its payer has been charged.
 func (d *Draft) applyUserMove(t terms, move chain.Move, id chain.MoveID) {
-	if t.opens {
-		to, _ := chain.Money(move)
-		d.l.accounts.open(to, uint32(d.l.period-1))
-		d.onUndo(d.l.accounts.closeNewest)
+	if t.opens != (opening{}) {
+		d.open(chain.Recipient(move).Key, t.opens)
 	}
 	switch m := move.(type) {
 	case chain.Pay:
-		d.pay(m)
+		d.pay(t.asset, m, chain.SumOf(move).Units)
 	case chain.Stake:
 		d.stake(t)
 	case chain.Unstake:
@@ -160,9 +183,13 @@ func (d *Draft) applyUserMove(t terms, move chain.Move, id chain.MoveID) {
 	case chain.Rekey:
 		d.rekey(t.sender.Index, m.Key)
 	case chain.Deposit:
-		d.l.totals.Escrow += m.Amount
+		*d.escrow(t.asset) += t.message.Amount
 	case chain.Withdraw:
 		d.withdraw(t, m)
+	case chain.Mint:
+		d.mint(t.asset, m)
+	case chain.Burn:
+		d.books(t.asset).supply -= m.Sum.Units
 	}
 	if move.Kind().Fuelled() && d.l.constants.Kernel() {
 		d.applyKernelMove(t, move, id)

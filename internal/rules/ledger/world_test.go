@@ -54,6 +54,8 @@ type world struct {
 	// What the blocks so far have told.
 	head   chain.Header
 	epochs []toldEpoch
+	minted map[chain.AssetID]uint64 // less what was burnt
+	books  map[chain.AssetNumber]chain.Books
 
 	frozen []frozenAs // before each of the last few blocks
 
@@ -88,7 +90,7 @@ func newWorld(t testingT, c chain.Constants) *world {
 	if err := g.Finalize(); err != nil {
 		t.Fatalf("%v", err)
 	}
-	w := &world{t: t, genesis: g, judge: toyJudge}
+	w := &world{t: t, genesis: g, judge: toyJudge, minted: map[chain.AssetID]uint64{}, books: map[chain.AssetNumber]chain.Books{}}
 	w.Ledger = w.fresh()
 	return w
 }
@@ -169,8 +171,8 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 			w.t.Fatalf("a snapshot of %d bytes was not given exactly its room in advance", len(snapshot))
 		}
 	}
-	if got := w.money(); got != supply {
-		w.t.Fatalf("after block %d there is %d in all, not %d", b.Height, got, supply)
+	if w.checkBooks(b); w.money() != supply+w.minted[chain.AssetID{}] {
+		w.t.Fatalf("after block %d there is %d in all, not %d", b.Height, w.money(), supply+w.minted[chain.AssetID{}])
 	}
 	if w.checkEpochs(b); w.onBlock != nil {
 		w.onBlock(b)
@@ -182,7 +184,9 @@ func (w *world) money() uint64 {
 	totals := w.Totals()
 	sum := totals.Escrow + totals.Fees + totals.Burnt
 	for i := range w.Accounts() {
-		sum += w.AccountAt(chain.Account(i)).Balance + w.Unbonding(chain.Account(i)).Amount
+		if a := w.AccountAt(chain.Account(i)); a.Asset == 0 {
+			sum += a.Balance + w.Unbonding(a.Index).Amount
+		}
 	}
 	for _, seat := range w.Seats() {
 		sum += seat.Free + seat.Claims*w.Played().Bond

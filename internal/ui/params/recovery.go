@@ -41,8 +41,6 @@ const (
 	proofPerMessage = (1 + 22*32.0) / parts.PartMessages
 	// heaviestMessage is the most that a message weighs for each abi.BasicAllowance of its steps.
 	heaviestMessage = 296
-	// mostPerAssetNumber is the packed size of an account's asset, which has 9 bits.
-	mostPerAssetNumber = 1.25
 )
 
 // MostReplays is how many confirmed epochs a validator downloads ahead of the one that it executes. It is more than
@@ -82,7 +80,7 @@ func LargestState(c chain.Constants) uint64 {
 	stored := 8.0 * abi.ScratchWords
 	if c.Kernel() { // Its heap takes the place of scratch.
 		const workspace = 1 << 20 // the table of applications, and what the last call left in its stack and its undo log
-		stored = abi.HeapCells*abi.CellSize + workspace + mostPerAssetNumber*abi.MaxAccounts
+		stored = abi.HeapCells*abi.CellSize + workspace + partclient.MostPerAssetNumber*abi.MaxAccounts
 	}
 	return uint64(guest + partclient.MostPerBalance*abi.MaxAccounts + stored +
 		partclient.MostPerRecord*(withdrawals+deposits) + partclient.MostPerVerdict*withdrawals)

@@ -1,0 +1,241 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/appabi"
+	"github.com/kestrel-bridge/kestrel/guest/appbuild"
+	"github.com/kestrel-bridge/kestrel/guest/appfile"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
+	"github.com/kestrel-bridge/kestrel/receipt"
+)
+
+// issuing is a chain whose treasury issues euros, and has paid a shop in them in every way that there is.
+// It signs plain envelopes and calls the schema, so that it shows what the daemons say to any program.
+type issuing struct {
+	*terminal
+	replica      api.LedgerClient
+	watcher      api.WatcherClient
+	id           chain.ID
+	secret       ed25519.PrivateKey
+	issuer, shop chain.Key
+	euro         chain.Denomination
+	moves        map[string]*api.Move
+	app          chain.AppID
+}
+
+// changer takes all of a call's limit, and pays its argument to its payee.
+func changer() string {
+	var code []appabi.Instruction
+	load := func(to uint32, op uint8, offset int32) {
+		code = append(code, appbuild.Make(appabi.Load+op, to, 0, 0, appabi.InputStart+offset))
+	}
+	system := func(number int32) {
+		code = append(code, appbuild.Make(appabi.Add, 17, 0, 0, number), appbuild.Make(appabi.Sys, 0, 0, 0, 0))
+	}
+	const word, half = 3, 6
+	for number, at := range [][3]int32{appabi.SysTake: {44, 40, 16}, appabi.SysPay: {300, 296, 8}} {
+		if number > 0 {
+			load(10, half, at[0])
+			load(11, half, at[1])
+			load(12, word, at[2])
+			system(int32(number))
+		}
+	}
+	code = append(code, appbuild.Make(appabi.Add, 10, 0, 0, abi.Accepted), appbuild.Make(appabi.Add, 12, 0, 0, 0))
+	system(appabi.SysExit)
+	return string(appfile.Image{Code: appbuild.Encode(append(code, appabi.Instruction{Op: appabi.Trap})...)}.File())
+}
+
+func startIssuing(t *testing.T) *issuing {
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.TraceBits = 26 })
+	x := &issuing{terminal: term, shop: chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), moves: map[string]*api.Move{}}
+	x.replica = api.NewLedgerClient(http.DefaultClient, "http://"+term.chain.Replicas[0].API)
+	x.watcher = api.NewWatcherClient(http.DefaultClient, "http://"+term.chain.Watchers[0].API)
+	authority, err := client.ReadKey(filepath.Join(term.dir, setup.AuthorityKey))
+	must(t, err)
+	x.secret, err = client.ReadKey(filepath.Join(term.dir, setup.TreasuryKey))
+	must(t, err)
+	x.id, x.issuer = answerOf(x, x.replica.Status, &api.StatusRequest{}).ChainID(), chain.KeyOf(x.secret)
+	listing := chain.ListAsset{Serial: 1, Listing: chain.Listing{Symbol: "EUR", Decimals: 3, Issuer: x.issuer}}
+	listing.Approvals = []chain.Approval{{Key: chain.KeyOf(authority), Signature: chain.Signature(ed25519.Sign(authority, listing.ToSign(x.id)))}}
+	x.euro = listing.Listing.Denomination()
+	x.send("listing", listing)
+	must(t, x.app.UnmarshalText([]byte(x.send("deploy", chain.Deploy{Image: changer(), Room: chain.Room{MaxFee: 100}}).Id)))
+	call := chain.Call{App: x.app, Allowance: 20_000, Argument: 6, Payee: chain.Holder{Key: x.shop, Asset: x.euro.ID}}
+	for i, m := range []chain.Move{
+		chain.Mint{To: x.issuer, MaxAccountFee: 100}, chain.Deposit{To: x.issuer}, chain.Pay{To: x.shop, MaxAccountFee: 200, Tag: "order-1"},
+		chain.Transfer{To: x.shop}, call, chain.Burn{}, chain.Withdraw{To: x.shop},
+	} {
+		x.send(m.Kind().String(), chain.WithSum(m, x.euro.Of([]uint64{1_000_000, 500_000, 40_000, 3_000, 90, 11, 200}[i]).Sum()))
+	}
+	_, err = term.ledger().AwaitWithdrawal(term.ctx, x.idOf("withdraw"), func(*api.Withdrawal) {})
+	must(t, err)
+	return x
+}
+
+// answerOf asks again for as long as a daemon says that it is not ready.
+func answerOf[Request, Answer any](x *issuing, call func(context.Context, *Request) (*Answer, error), request *Request) *Answer {
+	x.t.Helper()
+	for {
+		answer, err := call(x.ctx, request)
+		if connect.CodeOf(err) != connect.CodeUnavailable || x.ctx.Err() != nil {
+			must(x.t, err)
+			return answer
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (x *issuing) send(name string, move chain.Move) *api.Move {
+	x.t.Helper()
+	expiry := answerOf(x, x.replica.Status, &api.StatusRequest{}).Height + 200
+	saved, err := x.ledger().Deliver(x.ctx, chain.Envelope{Chain: x.id, Expiry: expiry, Moves: []chain.Move{move}}.Sign(x.secret))
+	if err != nil || !saved.Saved() {
+		x.t.Fatalf("the %s is answered %v, %v", name, saved.Reason, err)
+	}
+	x.moves[name] = answerOf(x, x.replica.Move, &api.MoveRequest{Id: saved.ID.String()}).Move
+	return x.moves[name]
+}
+
+func (x *issuing) idOf(name string) (id chain.MoveID) {
+	must(x.t, id.UnmarshalText([]byte(x.moves[name].Id)))
+	return id
+}
+
+func (x *issuing) account(key chain.Key, asset string) *api.Account {
+	return answerOf(x, x.replica.Account, &api.AccountRequest{By: &api.AccountRequest_Key{Key: key.String()}, Asset: asset}).Account
+}
+
+// feedOf has a line for each event of a watcher's feed. It fails the test unless they add up to the ledger's balance.
+func (x *issuing) feedOf(key chain.Key, asset string, start uint64) (lines []string) {
+	x.t.Helper()
+	for _, e := range answerOf(x, x.watcher.Feed, &api.FeedRequest{Key: key.String(), Asset: asset}).Events {
+		lines = append(lines, fmt.Sprintf("%s +%s -%s", e.Kind.Word(), e.ReceivedValue().Plain(), e.SentValue().Plain()))
+		if start += e.LedgerInValue().Units - e.LedgerOutValue().Units; e.Move.GetAmount()+e.Move.GetLimit()+e.Move.GetWithdrawal().GetAmount() > 0 ||
+			asset != "" && e.Received+e.Sent+e.LedgerIn+e.LedgerOut+e.Credit(key) > 0 {
+			x.t.Errorf("euros show as cents in %v", e)
+		}
+	}
+	if account := x.account(key, asset); account.Value().Units != start || asset != "" && account.Balance > 0 {
+		x.t.Errorf("the feed adds up to %d, and the account is %v", start, account)
+	}
+	return lines
+}
+
+func (x *issuing) receiptOf(request *api.AttestRequest) *api.SignedReceipt {
+	x.t.Helper()
+	request.Majority = true
+	signed := answerOf(x, x.replica.Attest, request).Receipt
+	must(x.t, receipt.Verify(signed, x.id))
+	return signed
+}
+
+// balanceReceipt waits until the recorded state has all that the shop was sent in Kestrel.
+func (x *issuing) balanceReceipt() *api.SignedReceipt {
+	for {
+		signed := x.receiptOf(&api.AttestRequest{About: &api.AttestRequest_Account{Account: x.shop.String()}, Asset: "EUR"})
+		if held, _ := receipt.AmountOf(signed.Statement, receipt.Asked); held == x.euro.Of(3_006) {
+			return signed
+		}
+		x.send("filler", chain.Transfer{To: x.issuer, Amount: 1})
+	}
+}
+
+func TestTheDaemonsShowAnAssetOnlyInItsOwnFields(t *testing.T) {
+	x := startIssuing(t)
+	for _, c := range []struct {
+		key   chain.Key
+		asset string
+		start uint64
+		want  string
+	}{
+		{x.shop, "EUR", 0, "payment +40.000 -0.000, transfer +3.000 -0.000, adjustment +0.006 -0.000, withdrawal +0.000 -0.000, payout +0.200 -0.000"},
+		{x.shop, "", 0, ""},
+		{x.issuer, x.euro.ID.String(), 0, "mint +1000.000 -0.000, deposit +500.000 -500.000, payment +0.000 -40.000, transfer +0.000 -3.000, " +
+			"other +0.000 -0.090, burn +0.000 -0.011, withdrawal +0.000 -0.200"},
+		{x.issuer, "", treasury, strings.Join(slices.Repeat([]string{"other +0.00 -0.00"}, 7), ", ")},
+	} {
+		if got := strings.Join(x.feedOf(c.key, c.asset, c.start), ", "); got != c.want {
+			t.Errorf("the feed of %s in %q is %s", c.key, c.asset, got)
+		}
+	}
+	listed := answerOf(x, x.replica.Assets, &api.AssetsRequest{}).Assets[1]
+	if listed.Denomination.Chain() != x.euro || listed.Supply != 999_989 || listed.Escrow != 499_800 || !listed.Minting || listed.Alarm != "" {
+		t.Errorf("the list has %v", listed)
+	}
+	balance := answerOf(x, x.watcher.Balance, &api.BalanceRequest{Chain: x.id.String(), Account: x.account(x.shop, "EUR").Index, Unconfirmed: true})
+	if balance.Balance+balance.Unconfirmed.GetBalance() > 0 || balance.Units != 3_006 {
+		t.Errorf("the shop's balance in Kestrel is %v", balance)
+	}
+	if status := answerOf(x, x.watcher.Status, &api.WatcherStatusRequest{}); status.Alarm != "" || len(status.AssetAlarms) > 0 {
+		t.Errorf("the watcher says %v", status)
+	}
+	x.checkReceipts(t)
+	x.checkApplication(t)
+	if _, err := x.replica.Feed(x.ctx, &api.FeedRequest{Key: x.shop.String(), Asset: "GBP"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("the feed of an asset that is not listed gives %v", err)
+	}
+}
+
+func (x *issuing) checkReceipts(t *testing.T) {
+	for name, want := range map[string]string{"pay": "asset_paid 40.000", "withdraw": "asset_paid 0.200", "mint": "asset_paid 1000.000", "transfer": "asset_saved "} {
+		s := x.receiptOf(&api.AttestRequest{About: &api.AttestRequest_Id{Id: x.moves[name].Id}}).Statement
+		if s["fact"]+" "+s["paid_amount"] != want || receipt.AssetOf(s) != x.euro || strings.Contains(fmt.Sprint(s), "dollars") {
+			t.Errorf("the receipt of the %s says %v", name, s)
+		}
+	}
+	if s := x.balanceReceipt().Statement; s["fact"] != "asset_balance" || strings.Contains(fmt.Sprint(s), "dollars") {
+		t.Errorf("the receipt of the balance says %v", s)
+	}
+}
+
+func (x *issuing) checkApplication(t *testing.T) {
+	read := answerOf(x, x.watcher.Read, &api.ReadRequest{Chain: x.id.String(), App: x.app.String(), Length: 1})
+	if read.Holds != 0 || len(read.Holdings) != 1 || read.Holdings[0].Value() != x.euro.Of(84) {
+		t.Errorf("the application holds %v", read)
+	}
+	trial := answerOf(x, x.watcher.Try, &api.TryRequest{
+		Chain: x.id.String(), App: x.app.String(), From: x.account(x.issuer, "").Index, Limit: 25, Argument: 80, Payee: chain.Key{7}.String(), PayeeAsset: "EUR",
+	})
+	if p := trial.Payments; len(p) != 2 || p[0].SentValue() != (chain.Amount{Units: 25}) || p[1].ReceivedValue() != x.euro.Of(80) || p[1].Received != 0 {
+		t.Errorf("a purchase for a new purse is tried as %v", trial)
+	}
+}
+
+func TestTheLastReleaseTakesNoAssetForDollars(t *testing.T) {
+	old := needs.Release(t, needs.LastRelease)
+	x := startIssuing(t)
+	text, err := protojson.Marshal(x.balanceReceipt())
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(x.dir, "balance.json"), text, 0o600))
+	x.fail(fmt.Sprintf("%s verify balance.json --chain %s", old, x.id), "does not give its balance")
+	for command, want := range map[string]string{
+		"balance " + x.shop.String(): "$0.00", "feed " + x.shop.String(): "nothing to list", "feed " + x.issuer.String(): "asset_pay  fee $2.01",
+		"status " + x.moves["withdraw"].Id: x.moves["withdraw"].Id, "receipt " + x.moves["pay"].Id: "asset_paid", "receipt " + x.moves["withdraw"].Id: "asset_paid",
+	} {
+		printed := x.run(old+" "+command, want)
+		for _, units := range []uint64{1_000_000, 500_000, 40_000, 3_000, 90, 6, 11, 200, 3_006, 40_200} {
+			if cents := (chain.Amount{Units: units}); strings.Contains(printed, cents.String()) || strings.Contains(printed, "dollars") {
+				t.Errorf("its %s shows %s, or names dollars:\n%s", command, cents, printed)
+			}
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// ending is a state whose outbox holds some withdrawals' records, and either refunds or accepts every deposit.
+func (w *world) ending(epoch uint64, refunds bool, records ...chain.Record) *machine.State {
+	e, _ := w.Epoch(epoch)
+	var withdrawals, deposits []byte
+	for _, r := range records {
+		withdrawals = r.Append(withdrawals, e.Stamp())
+	}
+	for i := uint32(0); i < e.Deposits && !refunds; i++ {
+		deposits = accepted(0, 0).Append(deposits, e.Stamp())
+	}
+	state := new(machine.State)
+	state.Write(abi.Outbox, withdrawals)
+	state.Write(abi.Outbox+abi.RecordSize*abi.FirstDepositRecord, deposits)
+	return state
+}
+
+// settleAs has both seats vote for an end of the oldest pending epoch, and takes its pages. It returns the outcome of that block.
+func (w *world) settleAs(refunds bool, records ...chain.Record) chain.Outcome {
+	w.t.Helper()
+	epoch := w.ConfirmedEpoch() + 1
+	state := w.ending(epoch, refunds, records...)
+	end := story{w.Constants().TraceBits, state.Root()}
+	e, _ := w.Epoch(epoch)
+	entries := []chain.Entry{w.votes(end, 3, 4), settles(epoch, end)}
+	for _, number := range chain.PagesOf(e.Withdrawals, e.Deposits) {
+		page, path := state.Page(number)
+		entries = append(entries, w.entry(honest, chain.PayPage{Epoch: epoch, Number: number, Page: &page, Path: path}))
+	}
+	b, reasons := w.try(entries...)
+	if w.PaidEpoch() != epoch {
+		w.t.Fatalf("epoch %d is held up: %v", epoch, reasons)
+	}
+	w.reload()
+	return b.Outcome
+}
+
+// settleAll settles every epoch that has messages, and rejects its withdrawals.
+func (w *world) settleAll() {
+	w.t.Helper()
+	for {
+		switch open, _ := w.Epoch(w.OpenEpoch()); {
+		case w.PaidEpoch()+1 < open.Number:
+			w.settleAs(false)
+		case open.Messages > 0:
+			w.try()
+		default:
+			return
+		}
+	}
+}
+
+// paysPage saves a withdrawal for each record, and has them settled with those records.
+func (w *world) paysPage(records ...chain.Record) chain.Outcome {
+	w.t.Helper()
+	w.settleAll()
+	var entries []chain.Entry
+	for range records {
+		entries = append(entries, w.entry(alice, chain.Withdraw{To: alice, Amount: 1}))
+	}
+	if b, _ := w.try(entries...); !closed(&b.Outcome) {
+		w.until(closed)
+	}
+	return w.settleAs(false, records...)
+}
+
+func statusesOf(payouts []chain.Payout) (statuses []uint32) {
+	for _, p := range payouts {
+		statuses = append(statuses, p.Status)
+	}
+	return statuses
+}
+
+func TestAShortfallInOneAssetDelaysNoOtherEvenOnItsPage(t *testing.T) {
+	for _, short := range []chain.AssetID{eur, usd} {
+		w := withAssets(t, kernelConstants())
+		other := map[chain.AssetID]chain.AssetID{eur: usd, usd: eur}[short]
+		victim, _ := w.purse(pauper, short)
+		spared, _ := w.purse(pauper, other)
+		golden, _ := w.purse(pauper, xau)
+		thief, _ := w.purse(alice, short)
+		asset, _ := w.Asset(short)
+		escrow := w.Books(asset.Number).Escrow
+
+		page := w.paysPage(accepted(golden, 1000), accepted(thief, escrow), accepted(spared, 30), accepted(victim, 7))
+		if !slices.Equal(statusesOf(page.Payouts), []uint32{abi.Accepted, chain.Owed, abi.Accepted, chain.Owed}) || w.LackingOf(asset.Number) != 7 ||
+			w.has(pauper, xau) != 1000 || w.has(pauper, other) != 30 || w.has(pauper, short) != 0 || w.Books(asset.Number).Escrow != escrow {
+			t.Fatalf("%s is short, and the page gives %+v", asset.Name(), page.Payouts)
+		}
+		if page.Debts.Oldest == 0 || (page.Debts.Sum > 0) != asset.IsDollars() {
+			t.Errorf("%s is short, and the block tells of the debts %+v", asset.Name(), page.Debts)
+		}
+		w.expect(chain.EscrowShort, alice, in(short, 7, chain.Deposit{To: alice}))
+		w.expect(chain.OK, alice, in(other, 7, chain.Deposit{To: alice}))
+		w.expect(chain.OK, alice, in(other, 7, chain.Pay{To: chain.Escrow}))
+		if w.paysPage(accepted(spared, 1)); w.has(pauper, other) != 31 || w.LackingOf(asset.Number) != 7 {
+			t.Fatalf("%s lacks %d, and the other asset has paid %d", asset.Name(), w.LackingOf(asset.Number), w.has(pauper, other))
+		}
+		if paid := w.expect(chain.OK, alice, in(short, 7, chain.Pay{To: chain.Escrow})).Outcome.Debts.Paid; len(paid) != 2 || w.has(pauper, short) != 7 || w.InDebt() {
+			t.Errorf("the top-up of %s pays %+v", asset.Name(), paid)
+		}
+	}
+}
+
+func TestADepositOfAnAssetIsKeptForItsRefund(t *testing.T) {
+	w := withAssets(t, kernelConstants())
+	w.settleAll()
+	thief, _ := w.purse(pauper, eur)
+	w.expect(chain.OK, alice, chain.Withdraw{To: alice, Amount: 1})
+	w.expect(chain.OK, alice, in(eur, 500, chain.Deposit{To: alice}))
+	w.reload()
+	if page := w.settleAs(false, accepted(thief, 1001)); page.Payouts[0].Status != chain.Owed {
+		t.Fatalf("a later deposit pays %+v", page.Payouts)
+	}
+	if refunds := w.settleAs(true).Refunds; len(refunds) != 1 || w.has(alice, eur) != 4000 || w.LackingOf(1) != 1 {
+		t.Errorf("the refunds are %+v, and alice holds %d", refunds, w.has(alice, eur))
+	}
+}
+
+func TestARepairWritesOffAKeysDebtsInAnyAsset(t *testing.T) {
+	c := kernelConstants()
+	c.UnbondBlocks = 3
+	w := withAssets(t, c)
+	thief, _ := w.purse(alice, eur)
+	victim, _ := w.purse(pauper, eur)
+	w.paysPage(accepted(thief, 1<<63), accepted(thief, 1<<63), accepted(victim, 7))
+	if w.enact(func(t *chain.Terms) { t.WriteOff = []chain.Key{alice} }); w.InDebt() {
+		w.try()
+		w.try()
+	}
+	if w.InDebt() || w.has(pauper, eur) != 7 || w.has(alice, eur) != 4000 {
+		t.Errorf("the debts are %+v, and the victim holds %d", w.DebtsOf(1), w.has(pauper, eur))
+	}
+}
+
+func TestAChainOfEdition4GetsAssetsByItsAmendment(t *testing.T) {
+	c := small()
+	c.Rules = chain.ProgressRules
+	w := newWorld(t, c)
+	w.expect(chain.NotEnabled, stranger, w.listing(euros))
+	w.expect(chain.NotEnabled, stranger, w.issuer(usd, alice))
+	for _, m := range []chain.Move{in(eur, 1, chain.Pay{To: bob}), in(usd, 1, chain.Mint{To: bob}), in(usd, 1, chain.Burn{}), in(eur, 1, chain.Withdraw{To: bob})} {
+		w.expect(chain.NotEnabled, alice, m)
+	}
+	w.enact(func(t *chain.Terms) { t.Constants.Rules = chain.KnownRules })
+	w.expect(chain.NoKernel, stranger, w.listing(euros))
+	w.expect(chain.OK, stranger, w.issuer(usd, alice))
+	for range c.UnbondBlocks {
+		w.try()
+	}
+	w.reload()
+	if w.expect(chain.OK, alice, in(usd, 5, chain.Mint{To: pauper})); w.balance(pauper) != 5 {
+		t.Errorf("the pauper holds %d", w.balance(pauper))
+	}
+}
