@@ -26,7 +26,7 @@ type WitnessList struct {
 
 // Sign returns the list with the authority's signature.
 func (l WitnessList) Sign(authority ed25519.PrivateKey, chain ID) WitnessList {
-	l.Signature = Signature(ed25519.Sign(authority, l.toSign(chain)))
+	l.Signature = Signature(ed25519.Sign(authority, l.ToSign(chain)))
 	return l
 }
 
@@ -34,7 +34,7 @@ func (l WitnessList) Sign(authority ed25519.PrivateKey, chain ID) WitnessList {
 func (l WitnessList) SignedBy(authority Key, chain ID) bool {
 	const mostSerials = 1 << 32
 	sound := l.Serial > 0 && l.Serial < mostSerials && len(l.Keys) > 0 && (l.Serial == 1) == (len(l.Previous) == 0)
-	return sound && fewAndDistinct(l.Keys) && fewAndDistinct(l.Previous) && Approval{authority, l.Signature}.Verify(l.toSign(chain))
+	return sound && fewAndDistinct(l.Keys) && fewAndDistinct(l.Previous) && Approval{authority, l.Signature}.Verify(l.ToSign(chain))
 }
 
 func fewAndDistinct(keys []Key) bool {
@@ -46,7 +46,8 @@ func fewAndDistinct(keys []Key) bool {
 	return true
 }
 
-func (l WitnessList) toSign(chain ID) []byte {
+// ToSign is the message that the authority signs.
+func (l WitnessList) ToSign(chain ID) []byte {
 	w := wire.Writer("kestrel witnesses\x00")
 	w.B32(chain)
 	l.writeSigned(&w)
@@ -149,15 +150,16 @@ type Incarnation Hash
 
 // Vouch is a witness's word that it has taken a block of the incarnation. From the authority, it says that no block is lost.
 func (i Incarnation) Vouch(secret ed25519.PrivateKey, chain ID) Approval {
-	return Approval{KeyOf(secret), Signature(ed25519.Sign(secret, i.toSign(chain)))}
+	return Approval{KeyOf(secret), Signature(ed25519.Sign(secret, i.ToSign(chain)))}
 }
 
 // VouchedBy reports whether Vouch made the voucher.
 func (i Incarnation) VouchedBy(voucher Approval, chain ID) bool {
-	return voucher.Verify(i.toSign(chain))
+	return voucher.Verify(i.ToSign(chain))
 }
 
-func (i Incarnation) toSign(chain ID) []byte {
+// ToSign is the message that a voucher signs.
+func (i Incarnation) ToSign(chain ID) []byte {
 	w := wire.Writer("kestrel voucher\x00")
 	w.B32(chain)
 	w.B32(i)

@@ -320,8 +320,15 @@ func (p *payout) sign(ctx context.Context, rows []PayoutRow, found []PayoutResul
 	if err != nil {
 		return nil, err
 	}
+	asked := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	// A slow signer can keep a batch waiting behind the others for longer than an order lasts.
+	if time.Since(asked) > p.patience() {
+		if status, err = p.client.Status(ctx); err != nil {
+			return nil, err
+		}
+	}
 	a := p.auction
 	envelopes = make([]chain.Envelope, len(open))
 	for at, i := range open {

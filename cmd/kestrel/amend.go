@@ -229,12 +229,12 @@ func (c *amendShowCmd) Run() error {
 
 type amendSignCmd struct{ memberFlags }
 
-func (c *amendSignCmd) Run() error {
+func (c *amendSignCmd) Run(ctx context.Context) error {
 	p, err := council.Read(c.File)
 	if err != nil {
 		return err
 	}
-	return c.sign(p)
+	return c.sign(ctx, p)
 }
 
 type amendAnnounceCmd struct {

@@ -139,12 +139,12 @@ func (c *assetProposeCmd) Run(ctx context.Context) error {
 
 type assetSignCmd struct{ memberFlags }
 
-func (c *assetSignCmd) Run() error {
+func (c *assetSignCmd) Run(ctx context.Context) error {
 	p, err := council.ReadAsset(c.File)
 	if err != nil {
 		return err
 	}
-	return c.sign(p)
+	return c.sign(ctx, p)
 }
 
 type assetAnnounceCmd struct{ councilFlags }

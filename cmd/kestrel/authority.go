@@ -3,14 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"fmt"
 	"os"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
@@ -20,18 +20,19 @@ import (
 type authorityFlags struct {
 	AuthorityKey string       `required:"" type:"path" placeholder:"FILE" help:"The authority's key file."`
 	Issued       setup.Issued `type:"path" placeholder:"DIR" help:"The record of what the authority has signed. By default it is the key's file name with .issued added."`
+	signerFlags
 }
 
 func (f authorityFlags) record() setup.Issued {
 	return cmp.Or(f.Issued, setup.IssuedBy(f.AuthorityKey))
 }
 
-func (f authorityFlags) secret() (ed25519.PrivateKey, error) {
-	secret, err := client.ReadKey(f.AuthorityKey)
+func (f authorityFlags) authority(ctx context.Context) (crypto.Signer, error) {
+	authority, err := f.signerFor(ctx, f.AuthorityKey)
 	if err != nil {
 		return nil, fmt.Errorf("--authority-key: %w", err)
 	}
-	return secret, nil
+	return authority, nil
 }
 
 // consentFlags are for the commands that bring the authority's consent to the replicas.
@@ -45,11 +46,11 @@ type consentFlags struct {
 
 // withLogs waits for every replica, and calls decide with their logs and a function that gives the consent which fits those.
 func (f consentFlags) withLogs(ctx context.Context, decide func(logs upkeep.Logs, consent func(place.Action) error) error) error {
-	secret, err := f.secret()
+	authority, err := f.authority(ctx)
 	if err != nil {
 		return err
 	}
-	issued, err := f.record().Roster(chain.KeyOf(secret))
+	issued, err := f.record().Roster(signer.KeyOf(authority))
 	if err != nil {
 		return err
 	}
@@ -60,11 +61,11 @@ func (f consentFlags) withLogs(ctx context.Context, decide func(logs upkeep.Logs
 	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	logs, err := upkeep.InspectLogs(ctx, ledger, chain.KeyOf(secret), issued)
+	logs, err := upkeep.InspectLogs(ctx, ledger, signer.KeyOf(authority), issued)
 	// Replicas that have just started may still be reading their states and blocks, or fetching them from each other.
 	for giveUp := time.Now().Add(f.Timeout / 4); err == nil && logs.NeedConsent() && logs.Begun() && (logs.LackState() || logs.LackingBlock() > 0) && time.Now().Before(giveUp); {
 		wait.For(ctx, 100*time.Millisecond)
-		logs, err = upkeep.InspectLogs(ctx, ledger, chain.KeyOf(secret), issued)
+		logs, err = upkeep.InspectLogs(ctx, ledger, signer.KeyOf(authority), issued)
 	}
 	if err != nil {
 		return err
@@ -78,7 +79,7 @@ func (f consentFlags) withLogs(ctx context.Context, decide func(logs upkeep.Logs
 	if len(issued) == 0 && logs.NeedConsent() {
 		fmt.Printf("%s records no certificate, so a key that was replaced is refused only if a replica knows of that.\n", f.record())
 	}
-	return decide(logs, func(action place.Action) error { return upkeep.GiveConsent(ctx, ledger, secret, logs, action) })
+	return decide(logs, func(action place.Action) error { return upkeep.GiveConsent(ctx, ledger, authority, logs, action) })
 }
 
 // noteFounding records that a chain has begun, so that kestrel found refuses its empty disks.

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 )
 
@@ -27,22 +29,25 @@ func (*certifyCmd) Help() string {
 		"It also keeps a copy beside the authority's key, from which kestrel recover learns of replaced keys."
 }
 
-func (c *certifyCmd) Run() error {
-	authority, err := c.secret()
+func (c *certifyCmd) Run(ctx context.Context) error {
+	authority, err := c.authority(ctx)
 	if err != nil {
 		return err
 	}
-	certificate, err := place.Certificate{Replicas: c.Of, Place: c.Replica, Generation: c.Generation, Key: c.Key}.Sign(authority)
-	if err != nil {
+	certificate := place.Certificate{Replicas: c.Of, Place: c.Replica, Generation: c.Generation, Key: c.Key}
+	if err := certificate.CheckNumbers(); err != nil {
+		return err
+	}
+	if certificate.Signature, err = signer.Sign(authority, certificate.ToSign()); err != nil {
 		return err
 	}
 	add := c.record().Add
 	if c.Grow {
 		add = c.record().Grow
 	}
-	if err := add(certificate, chain.KeyOf(authority)); err != nil {
+	if err := add(certificate, signer.KeyOf(authority)); err != nil {
 		return err
 	}
-	_, err = os.Stdout.Write(keydir.CertificateText(certificate, chain.KeyOf(authority)))
+	_, err = os.Stdout.Write(keydir.CertificateText(certificate, signer.KeyOf(authority)))
 	return err
 }

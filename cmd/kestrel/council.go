@@ -67,23 +67,24 @@ type memberFlags struct {
 	proposalArg
 	Key       string `env:"-" xor:"how" required:"" type:"path" placeholder:"FILE" help:"A member's key file. The first council is the chain's authority."`
 	Signature string `env:"-" xor:"how" required:"" placeholder:"HEX" help:"A member's Ed25519 signature of the message that show prints, made elsewhere."`
+	signerFlags
 }
 
 // sign adds the member's signature to the file.
-func (f memberFlags) sign(p proposal) error {
-	if err := f.addTo(p.Ballot()); err != nil {
+func (f memberFlags) sign(ctx context.Context, p proposal) error {
+	if err := f.addTo(ctx, p.Ballot()); err != nil {
 		return err
 	}
 	return f.save(p)
 }
 
-func (f memberFlags) addTo(ballot council.Ballot) error {
+func (f memberFlags) addTo(ctx context.Context, ballot council.Ballot) error {
 	if f.Key == "" {
 		return ballot.Add(strings.Join(strings.Fields(trimmed(f.Signature)), "")) // xxd breaks its lines.
 	}
-	secret, err := client.ReadKey(f.Key)
+	member, err := f.signerFor(ctx, f.Key)
 	if err != nil {
 		return fmt.Errorf("--key: %w", err)
 	}
-	return ballot.Sign(secret)
+	return ballot.Sign(member)
 }

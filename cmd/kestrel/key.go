@@ -1,16 +1,17 @@
 package main
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 )
 
 type keyCmd struct {
 	New  keyNewCmd  `cmd:"" help:"Make a key file that only you can read, and print its address."`
-	Show keyShowCmd `cmd:"" help:"Print the address of a key file."`
+	Show keyShowCmd `cmd:"" help:"Print the address of a key file, or of a public key in PEM."`
 }
 
 type keyFile struct {
@@ -24,15 +25,15 @@ type (
 )
 
 func (c *keyNewCmd) Run() error  { return c.print(client.NewKey(c.File)) }
-func (c *keyShowCmd) Run() error { return c.print(client.ReadKey(c.File)) }
+func (c *keyShowCmd) Run() error { return c.print(signer.Read(c.File)) }
 
-func (f keyFile) print(secret ed25519.PrivateKey, err error) error {
+func (f keyFile) print(key crypto.Signer, err error) error {
 	if err != nil {
 		return err
 	}
 	if f.JSON {
-		return printJSON(map[string]chain.Key{"key": chain.KeyOf(secret)})
+		return printJSON(map[string]chain.Key{"key": signer.KeyOf(key)})
 	}
-	_, err = fmt.Println(chain.KeyOf(secret))
+	_, err = fmt.Println(signer.KeyOf(key))
 	return err
 }

@@ -29,6 +29,7 @@ type payoutCmd struct {
 	OrdersDir     string `type:"path" notempty:"" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
 	assetFlag
 	walletFlags
+	signerFlags
 }
 
 func (c *payoutCmd) Run(ctx context.Context) error {
@@ -36,7 +37,7 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w, err := signFlags{walletFlags: c.walletFlags, MaxTip: c.MaxTip, OrdersDir: c.OrdersDir, Yes: c.Yes, Force: c.Force}.ProvideWallet()
+	w, err := signFlags{walletFlags: c.walletFlags, signerFlags: c.signerFlags, MaxTip: c.MaxTip, OrdersDir: c.OrdersDir, Yes: c.Yes, Force: c.Force}.ProvideWallet(ctx)
 	if err != nil {
 		return err
 	}

@@ -94,7 +94,7 @@ func (c *statusCmd) subject(w *wallet.Wallet) (func(context.Context) error, erro
 	case c.Reference != "":
 		var err error
 		w.Reference = string(c.Reference)
-		w.Secret, err = c.secret()
+		w.Signer, err = c.readKey()
 		return func(ctx context.Context) error { return w.TrackReference(ctx, c.Wait) }, err
 	case c.Subject.isAddress():
 		c.Account = new(chain.Key)

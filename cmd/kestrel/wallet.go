@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
@@ -42,6 +43,7 @@ type walletFlags struct {
 // signFlags are for the commands that make a move.
 type signFlags struct {
 	walletFlags
+	signerFlags
 
 	// Print gives a signed request that can be sent any number of times, by any program, and pays once. The gain was not measured. It
 	// is off by default because nothing is then sent. Turn it on to send the move yourself. See
@@ -115,7 +117,7 @@ func dialEach[T any](addrs []string, dial func(string, ...client.Option) T, opti
 }
 
 // ProvideWallet gives a command that makes a move a wallet that can sign.
-func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
+func (f signFlags) ProvideWallet(ctx context.Context) (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
@@ -135,7 +137,7 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	if !f.Yes && term.IsTerminal(int(os.Stdin.Fd())) {
 		w.Confirm = confirm
 	}
-	w.Secret, err = client.ReadKey(f.Key)
+	w.Signer, err = f.signerFor(ctx, f.Key)
 	return w, err
 }
 
@@ -161,16 +163,17 @@ func (f walletFlags) orOwn(named *chain.Key) (chain.Key, error) {
 	if named != nil {
 		return *named, nil
 	}
-	secret, err := f.secret()
+	own, err := f.readKey()
 	if err != nil {
 		return chain.Key{}, err
 	}
-	return chain.KeyOf(secret), nil
+	return signer.KeyOf(own), nil
 }
 
-func (f walletFlags) secret() (ed25519.PrivateKey, error) {
+// readKey is for a command that needs only the address.
+func (f walletFlags) readKey() (crypto.Signer, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	return client.ReadKey(f.Key)
+	return signer.Read(f.Key)
 }

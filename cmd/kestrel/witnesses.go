@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 	"github.com/kestrel-bridge/kestrel/internal/witness"
@@ -33,7 +34,7 @@ type witnessesFlags struct {
 
 // asAuthority calls do with the ledger's status, once it has checked that the key is this chain's authority.
 func (f witnessesFlags) asAuthority(ctx context.Context, do func(context.Context, *client.Client, *api.StatusResponse, setup.Issuer) error) error {
-	secret, err := f.secret()
+	authority, err := f.authority(ctx)
 	if err != nil {
 		return err
 	}
@@ -52,10 +53,10 @@ func (f witnessesFlags) asAuthority(ctx context.Context, do func(context.Context
 		return fmt.Errorf("the replicas serve chain %s, and not %s", status.Chain, f.Chain)
 	case status.Witnessing == nil:
 		return errors.New("only a continuous chain of rules 5 can have witnesses; amend this one first (docs/amendments.md)")
-	case status.Witnessing.Authority != chain.KeyOf(secret).String():
-		return fmt.Errorf("the chain's authority is %s, and this key is %s", status.Witnessing.Authority, chain.KeyOf(secret))
+	case status.Witnessing.Authority != signer.KeyOf(authority).String():
+		return fmt.Errorf("the chain's authority is %s, and this key is %s", status.Witnessing.Authority, signer.KeyOf(authority))
 	}
-	return do(ctx, ledger, status, setup.Issuer{Authority: secret, Chain: status.ChainID(), Record: f.record()})
+	return do(ctx, ledger, status, setup.Issuer{Authority: authority, Chain: status.ChainID(), Record: f.record()})
 }
 
 // newestList refuses a record that is behind the ledger, since a second list of one serial must never be signed.

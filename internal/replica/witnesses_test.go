@@ -46,7 +46,9 @@ func (s *witnessedStream) name(numbers ...int) {
 	for _, n := range numbers {
 		addresses = append(addresses, s.network.address(fmt.Sprint("witness", n), 7702))
 	}
-	s.list = s.list.Next(authorityOf(s.genesis), s.genesis.ID(), addresses)
+	next, err := s.list.Next(authorityOf(s.genesis), s.genesis.ID(), addresses)
+	must(s.t, err)
+	s.list = next
 	for _, m := range s.list.Witnesses {
 		if !slices.Contains(s.list.Previous, m) {
 			w := &testWitness{Member: m, disk: vfs.NewCrashableMem()}
@@ -65,7 +67,9 @@ func (s *witnessedStream) startWitnesses(some ...*testWitness) {
 		cfg := witness.Config{
 			Chain: chain.Hash(s.genesis.ID()), Authority: s.genesis.Authority, Key: filepath.Join(s.t.TempDir(), "key"), DataDir: "/data", Listen: w.Address,
 		}
-		must(s.t, client.WriteKey(cfg.Key, witness.Secret(authorityOf(s.genesis), s.genesis.ID(), w.Name)))
+		secret, err := witness.Secret(authorityOf(s.genesis), s.genesis.ID(), w.Name)
+		must(s.t, err)
+		must(s.t, client.WriteKey(cfg.Key, secret))
 		machine, exit := s.network.process(w.Name)
 		cfg.Env, cfg.Env.FS = machine, w.disk
 		ctx, cancel := context.WithCancel(context.Background())

@@ -2,7 +2,7 @@ package setup
 
 import (
 	"cmp"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/witness"
 )
 
@@ -66,7 +67,7 @@ func (w *writer) writeWitnesses() {
 
 // Issuer is a chain's authority, as it names witnesses and writes their directories.
 type Issuer struct {
-	Authority ed25519.PrivateKey
+	Authority crypto.Signer
 	Chain     chain.ID
 	Record    Issued
 	Exempt    []string // It is each witness's setting of that name.
@@ -93,7 +94,7 @@ func (i Issuer) NewestList() (newest witness.List, _ error) {
 	if highest == 0 {
 		return newest, nil
 	}
-	if newest, err = witness.ReadList(i.ListFile(highest), i.Chain, chain.KeyOf(i.Authority)); err != nil {
+	if newest, err = witness.ReadList(i.ListFile(highest), i.Chain, signer.KeyOf(i.Authority)); err != nil {
 		return newest, fmt.Errorf("reading the authority's record: %w; put a replica's %s in its place", err, witness.ListFile)
 	}
 	return newest, nil
@@ -104,14 +105,20 @@ func (i Issuer) AddList(newest witness.List, addresses []string) (witness.List, 
 	if err := witness.CheckAddresses(addresses); err != nil {
 		return witness.List{}, err
 	}
-	list := newest.Next(i.Authority, i.Chain, addresses)
+	list, err := newest.Next(i.Authority, i.Chain, addresses)
+	if err != nil {
+		return list, err
+	}
 	return list, i.Record.create(filepath.Base(i.ListFile(list.Serial)), list.Text())
 }
 
 // WriteWitness writes a witness's directory within dir. The witness is empty, so it is safe to copy that to its machine again.
 func (i Issuer) WriteWitness(dir string, m witness.Member) error {
 	own := filepath.Join(dir, m.Name)
-	secret := witness.Secret(i.Authority, i.Chain, m.Name)
+	secret, err := witness.Secret(i.Authority, i.Chain, m.Name)
+	if err != nil {
+		return err
+	}
 	if chain.KeyOf(secret) != m.Key {
 		return fmt.Errorf("%q is not the name under which the authority issued the key %s", m.Name, m.Key)
 	}
@@ -120,7 +127,7 @@ func (i Issuer) WriteWitness(dir string, m witness.Member) error {
 	}
 	w := writer{dir: dir}
 	w.writeDaemon(Listing{Name: m.Name, Command: "witness"}, witness.Config{
-		Chain: chain.Hash(i.Chain), Authority: chain.KeyOf(i.Authority), Key: witnessKey, DataDir: DataDir, Listen: listenAddr(m.Address), Exempt: i.Exempt,
+		Chain: chain.Hash(i.Chain), Authority: signer.KeyOf(i.Authority), Key: witnessKey, DataDir: DataDir, Listen: listenAddr(m.Address), Exempt: i.Exempt,
 	})
 	return cmp.Or(w.err, client.WriteKey(filepath.Join(own, witnessKey), secret))
 }

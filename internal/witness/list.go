@@ -1,8 +1,8 @@
 package witness
 
 import (
+	"crypto"
 	"crypto/ed25519"
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
@@ -38,15 +39,28 @@ type List struct {
 	Signature []byte   `json:"signature"`
 }
 
-// Secret is a witness's key. It follows from the authority's, so that the authority can issue it again when a disk is lost.
-func Secret(authority ed25519.PrivateKey, id chain.ID, name string) ed25519.PrivateKey {
-	mac := hmac.New(sha256.New, authority.Seed())
-	mac.Write(slices.Concat([]byte("kestrel witness key\x00"), id[:], []byte(name)))
-	return ed25519.NewKeyFromSeed(mac.Sum(nil))
+// Secret is a witness's key. It is the hash of a signature by the authority that is never shown to anyone. Ed25519 gives
+// one message the same signature each time, so the authority can issue the key again when a disk is lost, and needs
+// no access to its own secret for that. Some signers draw at random all the same, so this asks twice.
+func Secret(authority crypto.Signer, id chain.ID, name string) (ed25519.PrivateKey, error) {
+	message := slices.Concat([]byte("kestrel witness key\x00"), id[:], []byte(name))
+	var signatures [2]chain.Signature
+	for i := range signatures {
+		var err error
+		if signatures[i], err = signer.Sign(authority, message); err != nil {
+			return nil, fmt.Errorf("deriving the key of %s: %w", name, err)
+		}
+	}
+	if signatures[0] != signatures[1] {
+		return nil, errors.New("the authority's signer gave one message two different signatures, so it could never issue a witness's key again; " +
+			"witnesses need a signer that is deterministic, as RFC 8032 describes")
+	}
+	seed := sha256.Sum256(signatures[0][:])
+	return ed25519.NewKeyFromSeed(seed[:]), nil
 }
 
 // Next signs the list that follows l, which is zero before the first. A witness that stays at its address keeps its key.
-func (l List) Next(authority ed25519.PrivateKey, id chain.ID, addresses []string) List {
+func (l List) Next(authority crypto.Signer, id chain.ID, addresses []string) (List, error) {
 	next := List{Format: listFormat, Serial: l.Serial + 1, Named: l.Named, Previous: l.Witnesses}
 	for _, address := range addresses {
 		if i := slices.IndexFunc(l.Witnesses, func(m Member) bool { return m.Address == address }); i >= 0 {
@@ -55,11 +69,18 @@ func (l List) Next(authority ed25519.PrivateKey, id chain.ID, addresses []string
 		}
 		next.Named++
 		name := fmt.Sprint("witness", next.Named)
-		next.Witnesses = append(next.Witnesses, Member{name, chain.KeyOf(Secret(authority, id, name)), address})
+		secret, err := Secret(authority, id, name)
+		if err != nil {
+			return List{}, err
+		}
+		next.Witnesses = append(next.Witnesses, Member{name, chain.KeyOf(secret), address})
 	}
-	signed := next.Signed().Sign(authority, id)
-	next.Signature = signed.Signature[:]
-	return next
+	signature, err := signer.Sign(authority, next.Signed().ToSign(id))
+	if err != nil {
+		return List{}, err
+	}
+	next.Signature = signature[:]
+	return next, nil
 }
 
 // Signed is the list as the ledger has it.

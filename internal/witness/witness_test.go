@@ -2,7 +2,9 @@ package witness
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -48,7 +50,7 @@ func onBench(t *testing.T, test func(*bench)) {
 	t.Parallel()
 	simnet.Test(t, func(t *testing.T) {
 		b := &bench{t: t, network: simnet.New(1), disk: vfs.NewCrashableMem()}
-		b.list = List{}.Next(authority, testChain, []string{b.network.Host("witness").Address(7702)})
+		b.list = after(List{}, b.network.Host("witness").Address(7702))
 		b.line = b.dial(authority, 1)
 		b.start()
 		defer func() { b.cut() }()
@@ -75,7 +77,7 @@ func (b *bench) start() {
 		}
 		return nil
 	}))
-	must(b.t, client.WriteKey(cfg.Key, Secret(authority, testChain, own.Name)))
+	must(b.t, client.WriteKey(cfg.Key, secretOf(own.Name)))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() { ended <- Run(ctx, cfg, slog.New(slog.NewTextHandler(b.t.Output(), nil))) }()
@@ -134,7 +136,7 @@ func TestALateOrderChangesNothing(t *testing.T) {
 func TestAWitnessNeverGoesBackToAnEarlierStage(t *testing.T) {
 	onBench(t, func(b *bench) {
 		later := b.order(5)
-		later.Stage = b.list.Next(authority, testChain, []string{"other:1"}).Signed().FirstStage()
+		later.Stage = after(b.list, "other:1").Signed().FirstStage()
 		b.want(later, 5)
 		earlier := b.order(6)
 		earlier.Conflict = true
@@ -144,7 +146,7 @@ func TestAWitnessNeverGoesBackToAnEarlierStage(t *testing.T) {
 
 func TestOnlyAReplicaWhoseKeyStandsGivesOrders(t *testing.T) {
 	onBench(t, func(b *bench) {
-		replaced, stranger := b.line, b.dial(Secret(authority, testChain, "stranger"), 9)
+		replaced, stranger := b.line, b.dial(secretOf("stranger"), 9)
 		b.line = b.dial(authority, 2)
 		b.want(b.order(1), 1)
 		b.cut()
@@ -188,7 +190,7 @@ func TestADamagedFileLeavesAWitnessEmpty(t *testing.T) {
 }
 
 func TestAnAnswerCountsOnlyForItsChallengeItsChainAndItsWitness(t *testing.T) {
-	secret := Secret(authority, testChain, "witness1")
+	secret := secretOf("witness1")
 	key, challenge := chain.KeyOf(secret), Nonce()
 	sealed := Answer{}.seal(challenge, secret, testChain)
 	_, err := unsealAnswer(sealed, challenge, key, testChain)
@@ -206,8 +208,8 @@ func TestAnAnswerCountsOnlyForItsChallengeItsChainAndItsWitness(t *testing.T) {
 }
 
 func TestAListsAddressesMayBeEditedAndNothingElse(t *testing.T) {
-	first := List{}.Next(authority, testChain, []string{"a:1", "b:1"})
-	second := first.Next(authority, testChain, []string{"b:1", "c:1"})
+	first := after(List{}, "a:1", "b:1")
+	second := after(first, "b:1", "c:1")
 	if second.Witnesses[0] != first.Witnesses[1] || second.Witnesses[1].Name != "witness3" || len(second.Members()) != 3 {
 		t.Fatalf("%v is followed by %v", first.Witnesses, second.Witnesses)
 	}
@@ -217,5 +219,32 @@ func TestAListsAddressesMayBeEditedAndNothingElse(t *testing.T) {
 		if _, err := ReadList(path, testChain, chain.KeyOf(authority)); (err == nil) != good {
 			t.Errorf("with %q, the error is %v", edit, err)
 		}
+	}
+}
+
+// The authority's key is in memory, so it cannot fail to sign.
+func after(l List, addresses ...string) List {
+	next, _ := l.Next(authority, testChain, addresses)
+	return next
+}
+
+func secretOf(name string) ed25519.PrivateKey {
+	secret, _ := Secret(authority, testChain, name)
+	return secret
+}
+
+// unsteady signs as a module does that draws each signature's nonce at random.
+type unsteady struct{ crypto.Signer }
+
+func (unsteady) Sign(random io.Reader, _ []byte, _ crypto.SignerOpts) ([]byte, error) {
+	signature := make([]byte, ed25519.SignatureSize)
+	_, err := io.ReadFull(random, signature)
+	return signature, err
+}
+
+func TestNoListIsSignedWhoseKeysCouldNotBeIssuedAgain(t *testing.T) {
+	list, err := List{}.Next(unsteady{authority}, testChain, []string{"a:1"})
+	if err == nil || !strings.Contains(err.Error(), "deterministic") || list.Signature != nil {
+		t.Errorf("it gives %+v and %v", list, err)
 	}
 }

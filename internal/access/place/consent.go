@@ -31,16 +31,17 @@ type Consent struct {
 
 // Sign returns the consent with the authority's signature.
 func (c Consent) Sign(authority ed25519.PrivateKey) Consent {
-	copy(c.Signature[:], ed25519.Sign(authority, c.signed()))
+	copy(c.Signature[:], ed25519.Sign(authority, c.ToSign()))
 	return c
 }
 
 // SignedBy reports whether the authority gave the consent.
 func (c Consent) SignedBy(authority chain.Key) bool {
-	return ed25519.Verify(authority[:], c.signed(), c.Signature[:])
+	return ed25519.Verify(authority[:], c.ToSign(), c.Signature[:])
 }
 
-func (c Consent) signed() []byte {
+// ToSign is the message that the authority signs.
+func (c Consent) ToSign() []byte {
 	encoded := c.Encode()
 	return append([]byte("kestrel consent\x00"), encoded[:len(encoded)-len(c.Signature)]...)
 }

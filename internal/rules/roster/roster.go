@@ -34,19 +34,28 @@ const CertificateSize = 1 + 1 + 4 + len(chain.Key{}) + ed25519.SignatureSize
 
 // Sign returns the certificate with the authority's signature.
 func (c Certificate) Sign(authority ed25519.PrivateKey) (Certificate, error) {
-	if c.Place < 1 || c.Place > c.Replicas || c.Generation < 1 {
-		return c, fmt.Errorf("there is no generation %d of replica %d among %d; both count from 1", c.Generation, c.Place, c.Replicas)
+	if err := c.CheckNumbers(); err != nil {
+		return c, err
 	}
-	copy(c.Signature[:], ed25519.Sign(authority, c.signed()))
+	copy(c.Signature[:], ed25519.Sign(authority, c.ToSign()))
 	return c, nil
+}
+
+// CheckNumbers refuses a certificate that must not be signed.
+func (c Certificate) CheckNumbers() error {
+	if c.Place < 1 || c.Place > c.Replicas || c.Generation < 1 {
+		return fmt.Errorf("there is no generation %d of replica %d among %d; both count from 1", c.Generation, c.Place, c.Replicas)
+	}
+	return nil
 }
 
 // SignedBy reports whether the authority issued the certificate.
 func (c Certificate) SignedBy(authority chain.Key) bool {
-	return ed25519.Verify(authority[:], c.signed(), c.Signature[:])
+	return ed25519.Verify(authority[:], c.ToSign(), c.Signature[:])
 }
 
-func (c Certificate) signed() []byte {
+// ToSign is the message that the authority signs.
+func (c Certificate) ToSign() []byte {
 	w := wire.Writer("kestrel replica\x00")
 	c.Write(&w)
 	return w[:len(w)-len(c.Signature)]

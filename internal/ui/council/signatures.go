@@ -1,6 +1,7 @@
 package council
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
@@ -47,11 +49,15 @@ func (b Ballot) Add(signature string) error {
 }
 
 // Sign adds the signature of a member's key.
-func (b Ballot) Sign(secret ed25519.PrivateKey) error {
-	if key := chain.KeyOf(secret); !slices.Contains(b.terms.Council, key) {
+func (b Ballot) Sign(member crypto.Signer) error {
+	if key := signer.KeyOf(member); !slices.Contains(b.terms.Council, key) {
 		return fmt.Errorf("%s is not in the council", key)
 	}
-	return b.Add(hex.EncodeToString(ed25519.Sign(secret, b.message)))
+	signature, err := signer.Sign(member, b.message)
+	if err != nil {
+		return err
+	}
+	return b.Add(hex.EncodeToString(signature[:]))
 }
 
 // approvals are the signatures that hold.

@@ -3,7 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -144,9 +145,14 @@ func logsOf(answers []*api.InspectResponse, authority chain.Key, issued place.Ro
 }
 
 // GiveConsent signs the consent to an action, sends it to every replica, and waits until most of them have a log.
-func GiveConsent(ctx context.Context, ledger *client.Client, authority ed25519.PrivateKey, logs Logs, action place.Action) error {
-	consent := logs.Consent(action).Sign(authority)
-	err := callEach(ctx, ledger, func(ctx context.Context, _ int, gate api.GateClient) error {
+func GiveConsent(ctx context.Context, ledger *client.Client, authority crypto.Signer, logs Logs, action place.Action) error {
+	consent := logs.Consent(action)
+	signature, err := signer.Sign(authority, consent.ToSign())
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	consent.Signature = signature
+	err = callEach(ctx, ledger, func(ctx context.Context, _ int, gate api.GateClient) error {
 		_, err := gate.Consent(ctx, &api.ConsentRequest{Consent: consent.Encode()})
 		return err
 	})
@@ -155,7 +161,7 @@ func GiveConsent(ctx context.Context, ledger *client.Client, authority ed25519.P
 	}
 	for err == nil {
 		var now Logs
-		now, err = InspectLogs(ctx, ledger, chain.KeyOf(authority), logs.Roster)
+		now, err = InspectLogs(ctx, ledger, signer.KeyOf(authority), logs.Roster)
 		if err != nil {
 			break
 		}

@@ -2,7 +2,7 @@ package upkeep
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"sync"
@@ -10,18 +10,22 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Vouch signs that the last outage which a status shows has lost no block, and returns once the ledger has ended its wait.
-func Vouch(ctx context.Context, ledger *client.Client, authority ed25519.PrivateKey, seen *api.StatusResponse) error {
+func Vouch(ctx context.Context, ledger *client.Client, authority crypto.Signer, seen *api.StatusResponse) error {
 	var incarnation chain.Hash
 	if err := incarnation.UnmarshalText([]byte(seen.Witnessing.GetIncarnation())); err != nil {
 		return fmt.Errorf("reading the ledger's status: %w", err)
 	}
-	voucher := chain.Incarnation(incarnation).Vouch(authority, seen.ChainID())
+	signature, err := signer.Sign(authority, chain.Incarnation(incarnation).ToSign(seen.ChainID()))
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
 	for {
-		refusals := tellEach(ctx, ledger, &api.VouchRequest{Signature: voucher.Signature[:]})
+		refusals := tellEach(ctx, ledger, &api.VouchRequest{Signature: signature[:]})
 		wait.For(ctx, askPause)
 		switch now, err := ledger.Status(ctx); {
 		case err != nil:

@@ -28,7 +28,7 @@ func TestALateWatcherDoesNotHideASoundOnesBalance(t *testing.T) { // bug 2545
 		t.Fatal(err)
 	}
 	defer ledger.Close()
-	w := Wallet{Ledger: ledger, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Timeout: time.Minute}
+	w := Wallet{Ledger: ledger, Signer: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Timeout: time.Minute}
 	for _, newest := range []*api.UnconfirmedBalance{nil, {Height: 899, Balance: 1}, {Height: 900, Balance: 7}} {
 		watcher := httptest.NewServer(connect.NewUnaryHandlerSimple(api.WatcherBalanceProcedure, func(context.Context, *api.BalanceRequest) (*api.BalanceResponse, error) {
 			return &api.BalanceResponse{Unconfirmed: newest}, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
@@ -44,7 +45,7 @@ func (w *Wallet) bid(ctx context.Context, j *job) (chain.Receipt, error) {
 	}
 	j.order.NoAccountFee, j.order.Conditions.LeavesFee = client.AccountFeeLimit(j.move) == 0, j.leavesFee && !j.order.Reference.IsZero()
 	if w.PrintOnly {
-		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Secret, j.order) })
+		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Signer, j.order) })
 		if err != nil {
 			return chain.Receipt{}, err
 		}
@@ -98,6 +99,8 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, signer.ErrCommand):
+		return fmt.Errorf("%w\n%s. The same command finishes that payment", err, j.pending())
 	case !refused:
 		return fmt.Errorf("move %s may or may not be saved, up to block %d: %w\n%s", j.order.ID(), j.order.Expiry, err, w.retryAdvice())
 	case reason == chain.ReferenceTaken:
@@ -146,14 +149,14 @@ func (w *Wallet) deliverPatiently(ctx context.Context, j *job) (chain.Receipt, e
 		}
 		return w.Ledger.Deliver(ctx, e)
 	}
-	receipt, err := w.Ledger.SendOrderWith(sending, w.Secret, j.order, send)
+	receipt, err := w.Ledger.SendOrderWith(sending, w.Signer, j.order, send)
 	// In a rush, a withdrawal waits for longer than an order lasts. All its orders share the one timeout.
 	for errors.Is(err, chain.Expired) && j.move.Kind() == chain.KindWithdraw && !j.order.Reference.IsZero() && sending.Err() == nil {
 		var renewed client.Order
 		if renewed, err = askOf(ctx, w, w.Ledger.Renew, j.order); err == nil {
 			w.note("It was not saved by block %d. It is signed again with the same reference, as %s.", j.order.Expiry, renewed.ID())
 			j.order = renewed
-			receipt, err = w.Ledger.SendOrderWith(sending, w.Secret, j.order, send)
+			receipt, err = w.Ledger.SendOrderWith(sending, w.Signer, j.order, send)
 		}
 	}
 	giveUp(nil)

@@ -120,7 +120,7 @@ func (w *Wallet) coverFees(ctx context.Context, j *job) error {
 		w.note("First withdrawing %s to your own ledger balance, for this fee and later ones. That takes as long as any withdrawal.", short)
 		j.refilling = true
 	}
-	if err = w.Ledger.CoverFees(ctx, w.Secret, j.move); errors.Is(err, chain.NoFunds) {
+	if err = w.Ledger.CoverFees(ctx, w.Signer, j.move); errors.Is(err, chain.NoFunds) {
 		return fmt.Errorf("%w\nThe free withdrawal is spent. Wait for the next, or get ledger money at once with kestrel withdraw --fast", err)
 	}
 	return err

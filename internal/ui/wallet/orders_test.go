@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
@@ -28,7 +29,7 @@ func TestANewerOrderIsKeptAndStopsTheCommand(t *testing.T) {
 // One command after another makes an order. Half finish it and half die, while others keep looking for orders to take over.
 func TestEachOrderHasOneOwnerAndIsNeverSeenHalfWritten(t *testing.T) {
 	const orders = 100
-	w := &Wallet{OrdersDir: t.TempDir(), Secret: make([]byte, 64)}
+	w := &Wallet{OrdersDir: t.TempDir(), Signer: make(ed25519.PrivateKey, 64)}
 	j := &job{asked: chain.Pay{Amount: 1}}
 	var reports [orders]atomic.Int32
 	report := func(k *kept) {

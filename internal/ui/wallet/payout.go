@@ -98,7 +98,7 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, report []byte, un
 // checkTags also blanks a tag that is the secret key, since the report would show it.
 func (w *Wallet) checkTags(rows []*RowResult) error {
 	for _, r := range rows {
-		if err := client.CheckTag(w.Secret, r.Tag); err != nil {
+		if err := client.CheckTag(w.Signer, r.Tag); err != nil {
 			r.Tag, r.Result, r.Why = "", rowRefused, err.Error()
 		}
 	}
@@ -339,9 +339,10 @@ func (w *Wallet) sendRows(ctx context.Context, due []*RowResult, fee uint64) err
 	defer cancel(nil)
 	stall := time.NewTicker(w.Timeout)
 	defer stall.Stop()
-	go func() { cancel(w.awaitStall(ctx, stall.C)) }()
+	signing := &timedSigner{Signer: w.Signer}
+	go func() { cancel(w.awaitStall(ctx, stall.C, signing)) }()
 	var shown time.Time
-	found, err := w.Ledger.PayoutAtFee(ctx, w.Secret, asPayout(due), fee, func(done int) {
+	found, err := w.Ledger.PayoutAtFee(ctx, signing, asPayout(due), fee, func(done int) {
 		stall.Reset(w.Timeout)
 		if time.Since(shown) >= time.Second || done == len(due) {
 			shown = time.Now()
@@ -357,13 +358,16 @@ func (w *Wallet) sendRows(ctx context.Context, due []*RowResult, fee uint64) err
 	return err
 }
 
-// awaitStall returns at the first tick that crowding does not explain.
-func (w *Wallet) awaitStall(ctx context.Context, ticks <-chan time.Time) error {
+// awaitStall returns at the first tick that neither crowding nor a slow signer explains. A batch is sent only once all its rows are signed.
+func (w *Wallet) awaitStall(ctx context.Context, ticks <-chan time.Time, signing *timedSigner) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
+		}
+		if signing.take() > w.Timeout/2 {
+			continue
 		}
 		if _, crowded := w.crowding(ctx); !crowded {
 			return fmt.Errorf("no row has been saved for %s, and the ledger does not say that it is crowded", w.Timeout)

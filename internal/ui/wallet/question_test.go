@@ -70,7 +70,7 @@ func TestWhatChangesDuringAQuestionStopsTheCommand(t *testing.T) { // bugs 2540,
 			if err != nil {
 				t.Fatal(err)
 			}
-			w := Wallet{Ledger: ledger, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), OrdersDir: dir, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
+			w := Wallet{Ledger: ledger, Signer: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), OrdersDir: dir, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
 			w.Confirm = func(context.Context, string) bool { return !l.asked.Swap(true) }
 			if err := c.command(ctx, &w); !errors.Is(err, c.want) {
 				t.Errorf("it ends with %v, and not with %v", err, c.want)

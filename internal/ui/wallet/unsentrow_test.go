@@ -52,7 +52,7 @@ func TestARunThatCannotReadItsOrdersCallsNoPaidRowUnsent(t *testing.T) {
 		}
 		ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: noMemory{onePage{page: &api.FeedResponse{Height: 900}}}}))
 		check(err)
-		w := Wallet{Ledger: ledger, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), OrdersDir: dir, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
+		w := Wallet{Ledger: ledger, Signer: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), OrdersDir: dir, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
 		earlier := Report([]*RowResult{{Row: 2, Reference: "rent", To: w.Key(), Amount: 7, Result: rowPaid, ID: "its-id", Height: 5}})
 		check(os.MkdirAll(filepath.Join(dir, "payouts-"+chain.ID{1}.String(), "5-unreadable"), 0o700))
 
