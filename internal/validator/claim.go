@@ -56,12 +56,13 @@ func (cs claims) with(o seatwire.Outcome, history seatwire.Winner) claims {
 }
 
 // after returns the claims in the light of some news. Those who name the last claim's epoch as pending
-// no longer stand behind any claim that they do not name so.
+// no longer stand behind any claim that they do not name so. With votes the newest confirmed epoch counts too, since it may never have been pending.
 func (cs claims) after(news seat.News) (kept claims) {
 	a, namers := agendaOf(news.Newest), news.NamedBy
 	named := func(c claim) bool {
 		said, _ := a.inputs(c.Inbox.Epoch)
-		return a.pending(c.Inbox.Epoch) && c.Inbox == said.inbox && c.Start == cmp.Or(said.start, c.Start)
+		current := a.pending(c.Inbox.Epoch) || a.Voting && c.Inbox.Epoch == a.Confirmed
+		return current && c.Inbox == said.inbox && c.Start == cmp.Or(said.start, c.Start)
 	}
 	if len(cs) == 0 || len(namers) == 0 || !named(cs[0]) {
 		return cs

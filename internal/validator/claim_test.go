@@ -54,3 +54,17 @@ func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
 		t.Errorf("it keeps %d claims", len(cs))
 	}
 }
+
+// No head ever shows such an epoch as pending. The claims would pile up, and each would cost every replica an inquiry once it was old.
+func TestClaimsOnEpochsThatTheirOwnBlocksSettleAreNotKept(t *testing.T) {
+	var cs claims
+	for epoch := uint64(1); epoch < 9; epoch++ {
+		inputs := seatwire.Inputs{Start: chain.StateRoot{byte(epoch)}, Inbox: chain.Inbox{Epoch: epoch}}
+		var news seat.News
+		news.Newest.Settlement = seatwire.Settlement{Voting: true, Confirmed: epoch, Latest: seatwire.Epoch{Inputs: inputs}}
+		news.NamedBy = []place.Certificate{{Replicas: 5, Place: 1, Generation: 1}}
+		if cs = cs.with(seatwire.Outcome{Inputs: inputs}, seatwire.Winner{}).after(news); len(cs) != 1 {
+			t.Fatalf("it keeps the claims of the epochs %v", cs.epochs())
+		}
+	}
+}
