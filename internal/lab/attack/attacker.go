@@ -77,6 +77,9 @@ type Attacker struct {
 	confirmed uint64          // by the blocks that were taken; it lags behind decided while the attacker catches up
 	past      []pastEpoch     // the newest confirmed epochs, if the chain has votes
 	branches  map[int]branch  // by validator
+
+	lastOffered uint64 // the newest epoch that a stand-in has been offered
+	offeredAt   time.Duration
 }
 
 type key struct {

@@ -44,10 +44,10 @@ func (a *Attacker) endorsement(signer int, p *pendingEpoch) (_ chain.Span, signs
 	if signer >= firstStandIn {
 		lastCall := c.game != nil && c.lastCall(c.game.Ticks())
 		seat := a.standIns[signer-firstStandIn]
-		if seat.conduct(p.closedAt) == WrongEnd {
+		if seat.conduct(p.closing.offered) == WrongEnd {
 			return miscomputed(p.Truth), true
 		}
-		return p.Truth, seat.signs(p.closedAt, a.clock.Elapsed(), lastCall)
+		return p.Truth, p.closing.signedBy(seat, a.clock.Elapsed(), lastCall)
 	}
 	for _, s := range c.squads {
 		if !s.uses(Endorse, VoteOnly) || !slices.Contains(s.members, signer) {

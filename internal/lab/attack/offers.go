@@ -32,12 +32,40 @@ func (a *Attacker) Attacks(epoch uint64) bool {
 	return len(a.squadsOf(epoch)) > 0
 }
 
+// closing is when an epoch closed, since the attack began. A stand-in's conduct goes by the
+// time of the offer, if there was one, so that it treats both alike. Its lag runs from the commit.
+type closing struct{ offered, committed time.Duration }
+
+// signedBy reports whether by now a seat signs the epoch's truth.
+func (c closing) signedBy(seat standIn, now time.Duration, lastCall bool) bool {
+	return seat.signs(c.offered, now-(c.committed-c.offered), lastCall)
+}
+
+// noteOffer returns when an epoch was first offered.
+func (a *Attacker) noteOffer(epoch uint64) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if epoch > a.lastOffered {
+		a.lastOffered, a.offeredAt = epoch, a.clock.Elapsed()
+	}
+	return a.offeredAt
+}
+
+// closingOf is that of an epoch whose close has just been seen. The lock is held.
+func (a *Attacker) closingOf(epoch uint64) closing {
+	now := a.clock.Elapsed()
+	if epoch == a.lastOffered {
+		return closing{a.offeredAt, now}
+	}
+	return closing{now, now}
+}
+
 // preview has a seat treat an offer as it would the committed epoch. So a liar passes one that is to be attacked, and never proves a page.
 func (a *Attacker) preview(ctx context.Context, w way, o seatwire.Offer) (vote chain.Vote, pages []chain.PayPage) {
 	seat, conduct := standIn{}, Agree
 	if w.signer >= firstStandIn {
 		seat = a.standIns[w.signer-firstStandIn]
-		conduct = seat.conduct(a.clock.Elapsed())
+		conduct = seat.conduct(a.noteOffer(o.Epoch))
 	} else if w.illegal || a.Attacks(o.Epoch) {
 		return vote, nil
 	}

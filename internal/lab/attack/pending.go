@@ -27,11 +27,11 @@ type Pending struct {
 // pendingEpoch is guarded by the attacker's lock.
 type pendingEpoch struct {
 	Pending
-	campaign *campaign     // It is nil for the recorded epoch, from whose end the attacker starts.
-	closedAt time.Duration // since the attack began
-	claims   uint32        // in all its games, and so the next serial
-	next     uint64        // the id of the game that builds on its true claim, once that is made
-	winner   string        // Only the recorded epoch has this address, since the attacker knows none of its games.
+	campaign *campaign // It is nil for the recorded epoch, from whose end the attacker starts.
+	closing  closing
+	claims   uint32 // in all its games, and so the next serial
+	next     uint64 // the id of the game that builds on its true claim, once that is made
+	winner   string // Only the recorded epoch has this address, since the attacker knows none of its games.
 
 	afterLastClaim uint64 // the id of the game that builds on the last claim in its true game
 	settledOnClaim bool   // It is the recorded epoch, and votes settled it on the end of a lone claim.
@@ -96,7 +96,7 @@ func (a *Attacker) closeEpoch(b *chain.Block, t *truth) *campaign {
 	})
 	c := newCampaign(t.terms.Constants, b, a.squadsOf(t.epoch), a.ours)
 	c.truth, c.close.Start = t, t.Inputs().Start
-	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span, End: t.end.Root()}, campaign: c, closedAt: a.clock.Elapsed()})
+	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span, End: t.end.Root()}, campaign: c, closing: a.closingOf(t.epoch)})
 	return c
 }
 

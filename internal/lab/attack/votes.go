@@ -2,7 +2,6 @@ package attack
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -25,7 +24,7 @@ func (a *Attacker) vote(w way) chain.Vote {
 // pastEpoch is what a vote on a confirmed epoch needs.
 type pastEpoch struct {
 	chain.Vote
-	closedAt time.Duration
+	closing
 }
 
 // mostPast bounds Attacker.past, and with it the lag at which a stand-in still votes.
@@ -35,7 +34,7 @@ const mostPast = 1 << 10
 func (a *Attacker) notePast(p *pendingEpoch) {
 	if p.Constants.Voting() {
 		v := chain.Vote{First: p.Epoch, Start: p.campaign.close.Start, Epochs: []chain.VotedEpoch{{End: p.End}}}
-		a.past = append(a.past[max(len(a.past)-mostPast, 0):], pastEpoch{v, p.closedAt})
+		a.past = append(a.past[max(len(a.past)-mostPast, 0):], pastEpoch{v, p.closing})
 	}
 }
 
@@ -43,7 +42,7 @@ func (a *Attacker) notePast(p *pendingEpoch) {
 func (a *Attacker) voteOnConfirmed(seat standIn) chain.Vote {
 	now := a.clock.Elapsed()
 	for _, p := range slices.Backward(a.past) {
-		if seat.signs(p.closedAt, now, true) {
+		if p.signedBy(seat, now, true) {
 			return p.Vote
 		}
 	}
