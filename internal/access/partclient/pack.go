@@ -19,7 +19,7 @@ import (
 // what a stranger made, and nobody can choose the size of a part.
 var (
 	// Neither call can fail with these options.
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*parts.Span))
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(2*parts.Span))
 	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*parts.Span))
 )
 
@@ -52,7 +52,7 @@ const inColumns = 0
 func Pack(id parts.ID, data []byte) []byte {
 	switch id.Kind {
 	case parts.OfMemory:
-		return inColumnsIfShorter(data, PackStored(id, data))
+		return packMemory(data)
 	case parts.OfInbox:
 		return slices.Concat(data[:id.ProofSize()], PackMessages(data[id.ProofSize():]))
 	default:
@@ -60,18 +60,21 @@ func Pack(id parts.ID, data []byte) []byte {
 	}
 }
 
-// inColumnsIfShorter takes the shorter of two forms of memory, since a guest's code and its own data need not be tables.
-func inColumnsIfShorter(data, compressed []byte) []byte {
+// packMemory tries Zstandard only if columns do badly, since that takes three times as long. A guest's code and its own data need not be tables.
+func packMemory(data []byte) []byte {
 	memory, err := parts.Memory(data)
 	if err != nil {
-		return compressed
+		return packer.EncodeAll(data, nil)
 	}
 	table := new([parts.Span]byte)
 	copy(table[:], memory)
-	if columns := appendColumns([]byte{inColumns}, table[:], abi.RecordSize); len(columns) < len(compressed) {
-		return columns
+	columns := appendColumns([]byte{inColumns}, table[:], abi.RecordSize)
+	if len(columns) > len(data)/2 {
+		if compressed := packer.EncodeAll(data, nil); len(compressed) <= len(columns) {
+			return compressed
+		}
 	}
-	return compressed
+	return columns
 }
 
 func unpackMemory(packed []byte) ([]byte, error) {

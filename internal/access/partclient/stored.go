@@ -43,5 +43,5 @@ func FromStored(id parts.ID, stored []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("unpacking %s: %w", id, err)
 	}
-	return inColumnsIfShorter(data, stored), nil
+	return packMemory(data), nil
 }
