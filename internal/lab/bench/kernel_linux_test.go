@@ -127,7 +127,9 @@ func (w *kernelWipe) fillGuard() machine.Epoch {
 	w.deploy()
 	for epoch := uint64(1); epoch <= 2; epoch++ {
 		for commit(); w.wipe.closed < epoch; commit() {
-			w.offer(16_384, func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: w.Uint64()} })
+			var room uint64
+			l.Look(func(l *ledger.Ledger) { room = min(l.RoomForTransfers(), 16_384) })
+			w.offer(int(room), func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: w.Uint64()} })
 		}
 		p := sparring.Start(w.Context(), w.options)
 		w.must(w.awaitBacking(w.Context(), p))
