@@ -39,23 +39,3 @@ func TestAChainOfOver400SeatsCanReachEdition5(t *testing.T) {
 	}
 	bug.Errorf("it can neither keep its seats nor give any up")
 }
-
-// The ledger asks this for each top-up that it refuses. Allocations stand for the work, since each window that is tried makes some.
-func TestTellingARepairCostsNoMoreOnATightChain(t *testing.T) {
-	bug := known.Bug(t, 3522)
-	cost := func(budget uint64) float64 {
-		old := &Terms{Constants: ReferenceContinuousOf(ProgressRules)}
-		old.Constants.CensorshipBudget = budget
-		next := &Terms{Constants: old.Constants, WriteOff: []Key{{1}}}
-		next.Constants.Rules = KnownRules
-		next.Constants = next.Constants.WithWindowForVotes()
-		return testing.AllocsPerRun(5, func() {
-			if !next.Repairs(old) {
-				t.Fatalf("with a budget of %d, the terms are no repair", budget)
-			}
-		})
-	}
-	if roomy, tight := cost(10), cost(167); tight > 2*roomy {
-		bug.Errorf("it makes %.0f allocations, and %.0f on a chain with room", tight, roomy)
-	}
-}

@@ -63,7 +63,7 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 		return chain.PauseNotice, true
 	default:
 		// If a repair waited for the escrow too, a thief could keep it short with the broken guest for ever.
-		return chain.PauseNotice, l.Shortfall() > 0 && !next.Repairs(l.Terms())
+		return chain.PauseNotice, l.Shortfall() > 0 && !l.RepairIsPending()
 	}
 }
 

@@ -33,6 +33,13 @@ type enacted struct {
 	terms   *chain.Terms
 	pieces  map[chain.Hash][]byte // of the image, as far as they have come
 	install chain.Hash            // the image's root, once it is whole
+	repairs bool                  // They are a repair of the terms before them. Working that out can take milliseconds.
+}
+
+// after returns these terms as the next after some others.
+func (e enacted) after(before *enacted) *enacted {
+	e.repairs = e.terms.Repairs(before.terms)
+	return &e
 }
 
 func announced(t *chain.Terms) *enacted {
@@ -180,7 +187,7 @@ func checkAmend(v view, m chain.Amend) (effect, chain.Reason) {
 		return nil, chain.BadTerms
 	}
 	return func(d *Draft) {
-		d.l.amendment, d.l.pending, d.l.noticeLeft = m.Serial, announced(next), d.l.constants.UnbondBlocks
+		d.l.amendment, d.l.pending, d.l.noticeLeft = m.Serial, announced(next).after(d.l.inForce()), d.l.constants.UnbondBlocks
 	}, chain.OK
 }
 
@@ -289,9 +296,18 @@ func (a *amendments) writeAmendments(w *wire.Writer) {
 // readAmendments needs the terms of the genesis to be there already.
 func (a *amendments) readAmendments(r *wire.Reader) {
 	a.amendment, a.noticeLeft = r.U64(), r.U64()
-	a.enacted = append(a.enacted, wire.ReadList(r, 8+4+4, readEnacted)...)
+	next := func(r *wire.Reader) *enacted {
+		e := readEnacted(r)
+		if e.terms == nil { // The reader has failed.
+			return a.inForce()
+		}
+		return e.after(a.inForce())
+	}
+	for range r.Len(8 + 4 + 4) {
+		a.enacted = append(a.enacted, *next(r))
+	}
 	if r.Bool() {
-		a.pending = new(readEnacted(r))
+		a.pending = next(r)
 	} else if a.noticeLeft > 0 {
 		r.Fail()
 	}

@@ -111,12 +111,12 @@ func checkSolvent(v view, asset chain.AssetNumber, move chain.Move) chain.Reason
 // That is so from a repair's announcement until every epoch before its first is paid.
 func (l *Ledger) repairUnderWay() bool {
 	now := l.inForce()
-	return l.KeepsDebts() && (l.RepairIsPending() || l.PaidEpoch()+1 < now.Since && now.terms.Repairs(l.TermsOf(now.Since-1)))
+	return l.KeepsDebts() && (l.RepairIsPending() || l.PaidEpoch()+1 < now.Since && now.repairs)
 }
 
 // RepairIsPending reports whether the pending terms are a repair.
 func (l *Ledger) RepairIsPending() bool {
-	return l.pending != nil && l.pending.terms.Repairs(l.Terms())
+	return l.pending != nil && l.pending.repairs
 }
 
 // debtsHoldTerms reports whether the pending terms must wait, since users cannot be paid and so cannot leave.

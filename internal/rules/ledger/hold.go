@@ -26,7 +26,7 @@ func checkHold(v view, used usage, m chain.Hold) (effect, chain.Reason) {
 			next := *l.pending
 			next.terms = next.terms.UpgradedByHold()
 			next.Terms = next.terms.Hash()
-			l.pending = &next
+			l.pending = next.after(l.inForce())
 		}
 	}, chain.OK
 }
