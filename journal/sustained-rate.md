@@ -91,7 +91,8 @@ All of it ran on a machine whose other cores were overloaded, and each figure is
 
     KESTREL_LONG=1 go test ./internal/rules/ledger -v -run 'SustainTheMix|TooMuchTraffic'
 
-MEASURED
+`sustained-holdout` was cut to 220 s, with a window of 48 ticks and epochs still 30 apart, and played on 8 cores. It saved 10,068 a second in its worst minute, with a p99 of 2.72 s, and kept every promise. Its longest gap was 2.04 s, through two uploads.
+`sustained`, at 20,200 a second, **did not keep up on those cores,** of which the drill's own process took three. It saved about 9,000 a second, and we stopped it after two minutes.
 
 ## What it costs, and what is left
 
