@@ -40,14 +40,17 @@ func (m *model) refusedInAppendix(move chain.Move) *breach {
 	switch {
 	case m.outcome.Closed == nil || epoch != m.outcome.Closed.Epoch:
 		return broke(WrongSettlement, "it follows an appendix, and is not about an epoch that this block has closed")
-	case m.paid()+1 < epoch || len(m.debts) > 0 || m.inForce().Since == m.open.epoch:
-		return broke(WrongSettlement, "it follows an appendix, though an earlier epoch is unpaid, or there are debts, or terms were enacted")
+	case m.paid()+1 < epoch || len(m.debtsIn(0)) > 0 || m.inForce().Since == m.open.epoch:
+		return broke(WrongSettlement, "it follows an appendix, though an earlier epoch is unpaid, or there are debts in dollars, or terms were enacted")
 	}
 	return nil
 }
 
 // endAppendix lets go of old states after a settlement, and drops the settled epoch's game.
 func (m *model) endAppendix() {
+	if changes := &m.outcome.Debts; changes.Oldest == 0 && len(m.debts) > 0 { // Its pages have brought the first, in another asset.
+		changes.Oldest = m.debts[0].Epoch
+	}
 	if m.settledAt == m.height {
 		m.letGo()
 		m.noteOldestKept()

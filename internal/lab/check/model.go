@@ -440,7 +440,7 @@ func (m *model) payPage(move chain.PayPage) *breach {
 			sum = saturatingSum(sum, m.sumOfDebts(asset))
 		}
 		short[asset] = sum > *m.escrowOf(asset)-m.depositedAfter(move.Epoch, asset)
-		if short[asset] && m.inAppendix() {
+		if asset == 0 && short[asset] && m.inAppendix() {
 			return broke(Conservation, "page %d of epoch %d is in an appendix, and the escrow does not cover it", move.Number, move.Epoch)
 		}
 	}

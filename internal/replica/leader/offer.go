@@ -49,7 +49,7 @@ func (l *Leader) offer(ctx context.Context, seats seatport.Leadership, lane hear
 func offerOf(l *ledger.Ledger, b *chain.Block) (o hearing.Offer, worthwhile bool) {
 	out, c := &b.Outcome, l.Played()
 	switch {
-	case !c.Voting() || !c.Has(chain.Appendices) || l.WaryTicks() > 0 || l.InDebt() || out.Debts.Sum > 0:
+	case !c.Voting() || !c.Has(chain.Appendices) || l.WaryTicks() > 0 || l.InDebtOf(0) || out.Debts.Sum > 0:
 		return o, false
 	case out.Closed == nil || out.FirstMessage > 0 || len(out.Messages) > seatwire.MaxOfferMessages:
 		return o, false

@@ -32,9 +32,7 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 	if v.Played().Voting() {
 		switch m := move.(type) {
 		case chain.Appendix:
-			if m.Height == v.Height()+1 {
-				return checkAppendix(v)
-			}
+			return checkAppendix(v, m)
 		case chain.Tally:
 			return checkTally(v, used, m)
 		case chain.Settlement:

@@ -12,9 +12,9 @@ import (
 // An appendix does nothing that the next block could not do, if that were no tick and had no other entry. So it gives
 // liars no new power, and a seat that ignores every offer is charged exactly as if none were made.
 
-func checkAppendix(v view) (effect, chain.Reason) {
+func checkAppendix(v view, m chain.Appendix) (effect, chain.Reason) {
 	switch {
-	case !v.Played().Has(chain.Appendices):
+	case m.Height != v.Height()+1 || !v.Played().Has(chain.Appendices):
 		return nil, chain.Malformed
 	case v.WaryTicks() > 0: // If the wait ends with this block, an owner still has the next in which to repeat a rekey.
 		return nil, chain.Early

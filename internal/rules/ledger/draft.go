@@ -132,8 +132,6 @@ func (d *Draft) endBlock() *chain.Block {
 	l, out := d.l, &d.outcome
 	if !d.used.appendix {
 		d.advance()
-	} else if d.downloadsAreOver() {
-		l.keeping = 0
 	}
 	out.Messages, out.Charges = nilIfEmpty(out.Messages), nilIfEmpty(out.Charges)
 	d.reportDebts()
