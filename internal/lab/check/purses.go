@@ -76,6 +76,8 @@ func (m *model) sourceOf(e chain.Entry) (chain.Account, *breach) {
 	switch {
 	case m.Rules < fifthEdition:
 		return 0, broke(IllegalMove, "the edition has no assets")
+	case chain.CheckFields(e.Move) != nil:
+		return 0, broke(IllegalMove, "it names two sums, or is a call to no application")
 	case !listed || !payeeListed:
 		return 0, broke(IllegalMove, "it names an asset that is not listed")
 	case len(withdrawal.Quotes) > 0:

@@ -236,7 +236,7 @@ func (w *twins) compareOrders(before []byte, playing *game, b chain.Block) {
 
 func (w *twins) compareMoney() {
 	m := w.model
-	if w.ledger.Accounts() != len(m.accounts) || len(w.ledger.Seats()) != len(m.seats) {
+	if w.ledger.Accounts() != len(m.balances) || len(w.ledger.Seats()) != len(m.seats) {
 		w.t.Fatalf("after block %d the ledger has %d accounts and the seats %+v", m.height, w.ledger.Accounts(), w.ledger.Seats())
 	}
 	for key, index := range m.accounts {
@@ -246,6 +246,11 @@ func (w *twins) compareMoney() {
 		}
 		if got := w.ledger.Unbonding(index); got.Amount != m.leaving[index].amount {
 			w.t.Fatalf("after block %d the ledger has %+v unbonding, and the model %+v", m.height, got, m.leaving[index])
+		}
+	}
+	for index, p := range m.purseOf {
+		if got := w.ledger.AccountAt(index); got.Balance != m.balances[index] || got.Withdrew != m.withdrawers[index] || got.Key != w.ledger.AccountAt(p.owner).Key {
+			w.t.Fatalf("after block %d the ledger has the purse %+v, and the model %+v with %d", m.height, got, p, m.balances[index])
 		}
 	}
 	for key, s := range m.seats {
