@@ -84,9 +84,12 @@ func NewQuote(q chain.Quote) *Quote {
 	}
 }
 
-// Chain is the inverse of NewQuote. It does not check the signature.
+// Chain is the inverse of NewQuote and NewQuoteIn. It does not check the signature, which covers the asset.
 func (q *Quote) Chain() (chain.Quote, error) {
 	c := chain.Quote{Seller: chain.Account(q.Seller), Price: q.Price, Height: q.Height, Expiry: q.Expiry, Cover: q.Cover, Floor: q.Floor}
+	if q.AssetId != "" {
+		c.Price, c.Cover, c.Floor = q.PriceUnits, q.CoverUnits, q.FloorUnits
+	}
 	copy(c.Signature[:], q.Signature)
 	err := errors.Join(c.Provider.UnmarshalText([]byte(q.Provider)), c.Block.UnmarshalText([]byte(q.Block)))
 	return c, err

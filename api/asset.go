@@ -151,3 +151,29 @@ func (p *Payment) SentValue() chain.Amount { return p.GetAsset().value(p.GetSent
 
 // Value is what the application holds.
 func (h *Holding) Value() chain.Amount { return h.GetAsset().value(0, h.GetUnits()) }
+
+// NewQuoteIn is NewQuote for a withdrawal of any asset.
+func NewQuoteIn(asset chain.AssetID, c chain.Quote) *Quote {
+	q := NewQuote(c)
+	if !asset.IsZero() {
+		q.AssetId, q.PriceUnits, q.CoverUnits, q.FloorUnits = asset.String(), c.Price, c.Cover, c.Floor
+		q.Price, q.Cover, q.Floor = 0, 0, 0
+	}
+	return q
+}
+
+// NewSale describes a purchase.
+func NewSale(buyer string, asset chain.Denomination, price, arrived uint64) *Sale {
+	s := &Sale{Buyer: buyer, Asset: NewDenomination(asset)}
+	s.Price, s.PriceUnits = s.Asset.Split(price)
+	s.Arrived, s.ArrivedUnits = s.Asset.Split(arrived)
+	return s
+}
+
+// PriceValue is what the buyer paid, in any asset.
+func (s *Sale) PriceValue() chain.Amount { return s.GetAsset().value(s.GetPrice(), s.GetPriceUnits()) }
+
+// ArrivedValue is what the recipient got, in any asset.
+func (s *Sale) ArrivedValue() chain.Amount {
+	return s.GetAsset().value(s.GetArrived(), s.GetArrivedUnits())
+}

@@ -210,6 +210,7 @@ type Account struct {
 	// Set for a purse, which is a key's account of another asset. Its ledger balance is then in units.
 	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
 	Units         uint64        `protobuf:"varint,101,opt,name=units,proto3" json:"units,omitempty"`
+	ExposureUnits uint64        `protobuf:"varint,102,opt,name=exposure_units,json=exposureUnits,proto3" json:"exposure_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +311,13 @@ func (x *Account) GetAsset() *Denomination {
 func (x *Account) GetUnits() uint64 {
 	if x != nil {
 		return x.Units
+	}
+	return 0
+}
+
+func (x *Account) GetExposureUnits() uint64 {
+	if x != nil {
+		return x.ExposureUnits
 	}
 	return 0
 }
@@ -1027,7 +1035,7 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\x12.\n" +
 	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12+\n" +
-	"\x06purses\x18e \x03(\v2\x13.kestrel.v1.AccountR\x06purses\"\xbf\x02\n" +
+	"\x06purses\x18e \x03(\v2\x13.kestrel.v1.AccountR\x06purses\"\xe6\x02\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
@@ -1038,7 +1046,8 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\tunbonding\x18\a \x01(\x04R\tunbonding\x12#\n" +
 	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\x12.\n" +
 	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
-	"\x05units\x18e \x01(\x04R\x05units\"\xab\x03\n" +
+	"\x05units\x18e \x01(\x04R\x05units\x12%\n" +
+	"\x0eexposure_units\x18f \x01(\x04R\rexposureUnits\"\xab\x03\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +

@@ -611,7 +611,11 @@ type Sale struct {
 	Price uint64 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
 	// What the recipient got: the price, less the move's fee and tip. Show this, and not the
 	// withdrawal's amount, which can be anything if the sender is its own buyer.
-	Arrived       uint64 `protobuf:"varint,3,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	Arrived uint64 `protobuf:"varint,3,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// Set for another asset than dollars. These two then take the places of price and arrived, and are equal.
+	Asset         *Denomination `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	PriceUnits    uint64        `protobuf:"varint,101,opt,name=price_units,json=priceUnits,proto3" json:"price_units,omitempty"`
+	ArrivedUnits  uint64        `protobuf:"varint,102,opt,name=arrived_units,json=arrivedUnits,proto3" json:"arrived_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +667,27 @@ func (x *Sale) GetPrice() uint64 {
 func (x *Sale) GetArrived() uint64 {
 	if x != nil {
 		return x.Arrived
+	}
+	return 0
+}
+
+func (x *Sale) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *Sale) GetPriceUnits() uint64 {
+	if x != nil {
+		return x.PriceUnits
+	}
+	return 0
+}
+
+func (x *Sale) GetArrivedUnits() uint64 {
+	if x != nil {
+		return x.ArrivedUnits
 	}
 	return 0
 }
@@ -724,11 +749,15 @@ const file_ledger_withdrawals_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12.\n" +
 	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
-	"\x05units\x18e \x01(\x04R\x05units\"L\n" +
+	"\x05units\x18e \x01(\x04R\x05units\"\xc2\x01\n" +
 	"\x04Sale\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x18\n" +
-	"\aarrived\x18\x03 \x01(\x04R\aarrivedB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\aarrived\x18\x03 \x01(\x04R\aarrived\x12.\n" +
+	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x1f\n" +
+	"\vprice_units\x18e \x01(\x04R\n" +
+	"priceUnits\x12#\n" +
+	"\rarrived_units\x18f \x01(\x04R\farrivedUnitsB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_ledger_withdrawals_proto_rawDescOnce sync.Once
@@ -773,11 +802,12 @@ var file_ledger_withdrawals_proto_depIdxs = []int32{
 	5,  // 13: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
 	7,  // 14: kestrel.v1.Withdrawal.asset:type_name -> kestrel.v1.Denomination
 	7,  // 15: kestrel.v1.Payout.asset:type_name -> kestrel.v1.Denomination
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 16: kestrel.v1.Sale.asset:type_name -> kestrel.v1.Denomination
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ledger_withdrawals_proto_init() }

@@ -28,7 +28,10 @@ type QuoteRequest struct {
 	// Of the withdrawal, in cents.
 	Amount uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The index of the withdrawal's sender, from the ledger's Account.
-	Seller        uint32 `protobuf:"varint,3,opt,name=seller,proto3" json:"seller,omitempty"`
+	Seller uint32 `protobuf:"varint,3,opt,name=seller,proto3" json:"seller,omitempty"`
+	// For another asset than dollars: its id, and the withdrawal's units in place of amount. The seller is then the purse's index.
+	Asset         string `protobuf:"bytes,100,opt,name=asset,proto3" json:"asset,omitempty"`
+	Units         uint64 `protobuf:"varint,101,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +83,20 @@ func (x *QuoteRequest) GetAmount() uint64 {
 func (x *QuoteRequest) GetSeller() uint32 {
 	if x != nil {
 		return x.Seller
+	}
+	return 0
+}
+
+func (x *QuoteRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *QuoteRequest) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
 	}
 	return 0
 }
@@ -170,9 +187,15 @@ type Quote struct {
 	Expiry uint64 `protobuf:"varint,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// It holds while all that the seller has sent since that block, with this withdrawal, is
 	// within the cover, and the provider has at least the floor left on the ledger after paying.
-	Cover         uint64 `protobuf:"varint,7,opt,name=cover,proto3" json:"cover,omitempty"`
-	Floor         uint64 `protobuf:"varint,8,opt,name=floor,proto3" json:"floor,omitempty"`
-	Signature     []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	Cover     uint64 `protobuf:"varint,7,opt,name=cover,proto3" json:"cover,omitempty"`
+	Floor     uint64 `protobuf:"varint,8,opt,name=floor,proto3" json:"floor,omitempty"`
+	Signature []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Set for another asset than dollars. These three then take the places of price, cover and floor.
+	// The recipient gets the whole price, and the seller pays the move's fee and tip in cents.
+	AssetId       string `protobuf:"bytes,100,opt,name=asset_id,json=assetId,proto3" json:"asset_id,omitempty"`
+	PriceUnits    uint64 `protobuf:"varint,101,opt,name=price_units,json=priceUnits,proto3" json:"price_units,omitempty"`
+	CoverUnits    uint64 `protobuf:"varint,102,opt,name=cover_units,json=coverUnits,proto3" json:"cover_units,omitempty"`
+	FloorUnits    uint64 `protobuf:"varint,103,opt,name=floor_units,json=floorUnits,proto3" json:"floor_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +293,34 @@ func (x *Quote) GetSignature() []byte {
 	return nil
 }
 
+func (x *Quote) GetAssetId() string {
+	if x != nil {
+		return x.AssetId
+	}
+	return ""
+}
+
+func (x *Quote) GetPriceUnits() uint64 {
+	if x != nil {
+		return x.PriceUnits
+	}
+	return 0
+}
+
+func (x *Quote) GetCoverUnits() uint64 {
+	if x != nil {
+		return x.CoverUnits
+	}
+	return 0
+}
+
+func (x *Quote) GetFloorUnits() uint64 {
+	if x != nil {
+		return x.FloorUnits
+	}
+	return 0
+}
+
 type BookRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -326,7 +377,9 @@ type BookResponse struct {
 	// What it has paid for withdrawals that the escrow has yet to pay.
 	Exposure uint64 `protobuf:"varint,9,opt,name=exposure,proto3" json:"exposure,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
-	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	// The other assets that its operator has named.
+	Assets        []*AssetBook `protobuf:"bytes,100,rep,name=assets,proto3" json:"assets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,21 +491,117 @@ func (x *BookResponse) GetVersion() string {
 	return ""
 }
 
+func (x *BookResponse) GetAssets() []*AssetBook {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+// AssetBook is how a provider stands in one asset. Its sums are in that asset's units, and the shares of its fee are those of dollars.
+type AssetBook struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has only the id until the provider has a purse.
+	Asset *Denomination `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	// A sentence, if it does not buy this asset even while it buys dollars.
+	Why           string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	FlatFee       uint64 `protobuf:"varint,3,opt,name=flat_fee,json=flatFee,proto3" json:"flat_fee,omitempty"`
+	MaxWithdrawal uint64 `protobuf:"varint,4,opt,name=max_withdrawal,json=maxWithdrawal,proto3" json:"max_withdrawal,omitempty"`
+	Balance       uint64 `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	Exposure      uint64 `protobuf:"varint,6,opt,name=exposure,proto3" json:"exposure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssetBook) Reset() {
+	*x = AssetBook{}
+	mi := &file_provider_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssetBook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssetBook) ProtoMessage() {}
+
+func (x *AssetBook) ProtoReflect() protoreflect.Message {
+	mi := &file_provider_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssetBook.ProtoReflect.Descriptor instead.
+func (*AssetBook) Descriptor() ([]byte, []int) {
+	return file_provider_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AssetBook) GetAsset() *Denomination {
+	if x != nil {
+		return x.Asset
+	}
+	return nil
+}
+
+func (x *AssetBook) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *AssetBook) GetFlatFee() uint64 {
+	if x != nil {
+		return x.FlatFee
+	}
+	return 0
+}
+
+func (x *AssetBook) GetMaxWithdrawal() uint64 {
+	if x != nil {
+		return x.MaxWithdrawal
+	}
+	return 0
+}
+
+func (x *AssetBook) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *AssetBook) GetExposure() uint64 {
+	if x != nil {
+		return x.Exposure
+	}
+	return 0
+}
+
 var File_provider_proto protoreflect.FileDescriptor
 
 const file_provider_proto_rawDesc = "" +
 	"\n" +
 	"\x0eprovider.proto\x12\n" +
-	"kestrel.v1\"T\n" +
+	"kestrel.v1\x1a\x13ledger_common.proto\"\x80\x01\n" +
 	"\fQuoteRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x16\n" +
-	"\x06seller\x18\x03 \x01(\rR\x06seller\"\x80\x01\n" +
+	"\x06seller\x18\x03 \x01(\rR\x06seller\x12\x14\n" +
+	"\x05asset\x18d \x01(\tR\x05asset\x12\x14\n" +
+	"\x05units\x18e \x01(\x04R\x05units\"\x80\x01\n" +
 	"\rQuoteResponse\x12'\n" +
 	"\x05quote\x18\x01 \x01(\v2\x11.kestrel.v1.QuoteR\x05quote\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1c\n" +
 	"\toverdraft\x18\x03 \x01(\bR\toverdraft\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"\xe1\x01\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"\xdf\x02\n" +
 	"\x05Quote\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x16\n" +
 	"\x06seller\x18\x02 \x01(\rR\x06seller\x12\x14\n" +
@@ -462,8 +611,15 @@ const file_provider_proto_rawDesc = "" +
 	"\x06expiry\x18\x06 \x01(\x04R\x06expiry\x12\x14\n" +
 	"\x05cover\x18\a \x01(\x04R\x05cover\x12\x14\n" +
 	"\x05floor\x18\b \x01(\x04R\x05floor\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\"\r\n" +
-	"\vBookRequest\"\x9c\x02\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\x12\x19\n" +
+	"\basset_id\x18d \x01(\tR\aassetId\x12\x1f\n" +
+	"\vprice_units\x18e \x01(\x04R\n" +
+	"priceUnits\x12\x1f\n" +
+	"\vcover_units\x18f \x01(\x04R\n" +
+	"coverUnits\x12\x1f\n" +
+	"\vfloor_units\x18g \x01(\x04R\n" +
+	"floorUnits\"\r\n" +
+	"\vBookRequest\"\xcb\x02\n" +
 	"\fBookResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -476,7 +632,15 @@ const file_provider_proto_rawDesc = "" +
 	" \x01(\x04R\tdryFeeBps\x12\x18\n" +
 	"\abalance\x18\b \x01(\x04R\abalance\x12\x1a\n" +
 	"\bexposure\x18\t \x01(\x04R\bexposure\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion2\x83\x01\n" +
+	"\aversion\x18( \x01(\tR\aversion\x12-\n" +
+	"\x06assets\x18d \x03(\v2\x15.kestrel.v1.AssetBookR\x06assets\"\xc5\x01\n" +
+	"\tAssetBook\x12.\n" +
+	"\x05asset\x18\x01 \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12\x19\n" +
+	"\bflat_fee\x18\x03 \x01(\x04R\aflatFee\x12%\n" +
+	"\x0emax_withdrawal\x18\x04 \x01(\x04R\rmaxWithdrawal\x12\x18\n" +
+	"\abalance\x18\x05 \x01(\x04R\abalance\x12\x1a\n" +
+	"\bexposure\x18\x06 \x01(\x04R\bexposure2\x83\x01\n" +
 	"\bProvider\x12<\n" +
 	"\x05Quote\x12\x18.kestrel.v1.QuoteRequest\x1a\x19.kestrel.v1.QuoteResponse\x129\n" +
 	"\x04Book\x12\x17.kestrel.v1.BookRequest\x1a\x18.kestrel.v1.BookResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
@@ -493,25 +657,29 @@ func file_provider_proto_rawDescGZIP() []byte {
 	return file_provider_proto_rawDescData
 }
 
-var file_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_provider_proto_goTypes = []any{
 	(*QuoteRequest)(nil),  // 0: kestrel.v1.QuoteRequest
 	(*QuoteResponse)(nil), // 1: kestrel.v1.QuoteResponse
 	(*Quote)(nil),         // 2: kestrel.v1.Quote
 	(*BookRequest)(nil),   // 3: kestrel.v1.BookRequest
 	(*BookResponse)(nil),  // 4: kestrel.v1.BookResponse
+	(*AssetBook)(nil),     // 5: kestrel.v1.AssetBook
+	(*Denomination)(nil),  // 6: kestrel.v1.Denomination
 }
 var file_provider_proto_depIdxs = []int32{
 	2, // 0: kestrel.v1.QuoteResponse.quote:type_name -> kestrel.v1.Quote
-	0, // 1: kestrel.v1.Provider.Quote:input_type -> kestrel.v1.QuoteRequest
-	3, // 2: kestrel.v1.Provider.Book:input_type -> kestrel.v1.BookRequest
-	1, // 3: kestrel.v1.Provider.Quote:output_type -> kestrel.v1.QuoteResponse
-	4, // 4: kestrel.v1.Provider.Book:output_type -> kestrel.v1.BookResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: kestrel.v1.BookResponse.assets:type_name -> kestrel.v1.AssetBook
+	6, // 2: kestrel.v1.AssetBook.asset:type_name -> kestrel.v1.Denomination
+	0, // 3: kestrel.v1.Provider.Quote:input_type -> kestrel.v1.QuoteRequest
+	3, // 4: kestrel.v1.Provider.Book:input_type -> kestrel.v1.BookRequest
+	1, // 5: kestrel.v1.Provider.Quote:output_type -> kestrel.v1.QuoteResponse
+	4, // 6: kestrel.v1.Provider.Book:output_type -> kestrel.v1.BookResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_provider_proto_init() }
@@ -519,13 +687,14 @@ func file_provider_proto_init() {
 	if File_provider_proto != nil {
 		return
 	}
+	file_ledger_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_provider_proto_rawDesc), len(file_provider_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,8 +49,8 @@ func (k Kind) MaxSize() int {
 	return MaxMoveSize
 }
 
-// MaxUserMoveSize is the length of the longest move that takes one slot of the users' lane, which is a quoted withdrawal.
-const MaxUserMoveSize = 1 + 32 + 8 + 4 + quoteSize*MaxQuotes
+// MaxUserMoveSize is the length of the longest move that takes one slot of the users' lane, which is a quoted withdrawal of another asset.
+const MaxUserMoveSize = 1 + 32 + 32 + 8 + 4 + quoteSize*MaxQuotes
 
 // Fits reports whether m is within the size limit for its kind.
 func Fits(m Move) bool { return Size(m) <= m.Kind().MaxSize() }

@@ -103,7 +103,7 @@ func (u unverified) verify(known bool) (Envelope, Reason) {
 	}
 	if m, ok := e.Moves[0].(Withdraw); ok {
 		for _, q := range m.Quotes {
-			if !q.Verify(e.Chain, m.Amount) {
+			if !q.VerifySum(e.Chain, SumOf(m)) {
 				return Envelope{}, BadQuote
 			}
 		}

@@ -23,14 +23,14 @@ const MaxBlockSales = 4096
 
 // Quote is a provider's signed order to buy a withdrawal in the block that saves it.
 // The provider pays at once, and takes the recipient's place when the escrow pays.
-// The signature also covers the chain's id and the withdrawal's amount.
+// The signature also covers the chain's id and the withdrawal's amount and asset. Its own sums are of that asset.
 type Quote struct {
 	Provider Key
 	// Seller is the only account that may use the quote. It is named by its index,
 	// as the guest names it, so a provider need trust nobody to tell it whose a key is.
 	Seller Account
 	// Price is what the provider pays. The move's fee and tip come out of it, and
-	// the recipient gets the rest.
+	// the recipient gets the rest. In another asset than dollars the seller pays those, and the recipient gets all.
 	Price uint64
 	// Height and Block name the last block that the provider had executed. The
 	// ledger refuses any but its own, so false blocks cannot sell a provider an overdraft.
@@ -47,22 +47,35 @@ type Quote struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
-// Sign returns the quote with its provider and signature filled in.
+// Sign is SignSum for a withdrawal of cents.
 func (q Quote) Sign(chain ID, amount uint64, secret ed25519.PrivateKey) Quote {
+	return q.SignSum(chain, Cents(amount), secret)
+}
+
+// SignSum returns the quote with its provider and signature filled in.
+func (q Quote) SignSum(chain ID, sum Sum, secret ed25519.PrivateKey) Quote {
 	q.Provider = KeyOf(secret)
-	copy(q.Signature[:], ed25519.Sign(secret, q.signed(chain, amount)))
+	copy(q.Signature[:], ed25519.Sign(secret, q.signed(chain, sum)))
 	return q
 }
 
-// Verify reports whether the provider signed the quote for a withdrawal of this amount on this chain.
-func (q Quote) Verify(chain ID, amount uint64) bool {
-	return ed25519consensus.Verify(q.Provider[:], q.signed(chain, amount), q.Signature[:])
+// Verify is VerifySum for a withdrawal of cents.
+func (q Quote) Verify(chain ID, amount uint64) bool { return q.VerifySum(chain, Cents(amount)) }
+
+// VerifySum reports whether the provider signed the quote for a withdrawal of this sum on this chain.
+func (q Quote) VerifySum(chain ID, sum Sum) bool {
+	return ed25519consensus.Verify(q.Provider[:], q.signed(chain, sum), q.Signature[:])
 }
 
-func (q Quote) signed(chain ID, amount uint64) []byte {
+func (q Quote) signed(chain ID, sum Sum) []byte {
 	w := wire.Writer("kestrel quote\x00")
-	w.B32(chain)
-	w.U64(amount)
+	if !sum.Asset.IsZero() {
+		w = wire.Writer("kestrel asset quote\x00")
+	}
+	if w.B32(chain); !sum.Asset.IsZero() {
+		w.B32(sum.Asset)
+	}
+	w.U64(sum.Units)
 	q.writeTerms(&w)
 	return w
 }
@@ -100,7 +113,7 @@ func Quoted(move Move) bool {
 	return ok && len(m.Quotes) > 0
 }
 
-// Sale is a withdrawal that was bought, in the block that saved it.
+// Sale is a withdrawal that was bought, in the block that saved it. Its sums are of its accounts' asset.
 type Sale struct {
 	Epoch   uint64
 	Number  uint32

@@ -66,7 +66,6 @@ const (
 	SymbolTaken
 	AssetsFull
 	ListingTooSoon
-	DollarsOnly
 )
 
 type reasonText struct{ name, meaning string }
@@ -132,7 +131,6 @@ var reasons = []reasonText{
 	SymbolTaken:    {"symbol_taken", "an asset with that symbol is listed already"},
 	AssetsFull:     {"assets_full", "no more assets can be listed"},
 	ListingTooSoon: {"listing_too_soon", "16 assets have been listed within a day; send it again later"},
-	DollarsOnly:    {"dollars_only", "only a withdrawal of dollars can be sold for a fast exit; send it with no quotes"},
 }
 
 func (r Reason) text() reasonText {

@@ -64,8 +64,8 @@ func changer() string {
 	return string(appfile.Image{Code: appbuild.Encode(append(code, appabi.Instruction{Op: appabi.Trap})...)}.File())
 }
 
-func startIssuing(t *testing.T) *issuing {
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.TraceBits = 26 })
+func startIssuing(t *testing.T, capital uint64) *issuing {
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.TraceBits, p.Capital = 26, capital })
 	x := &issuing{terminal: term, shop: chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), moves: map[string]*api.Move{}}
 	x.replica = api.NewLedgerClient(http.DefaultClient, "http://"+term.chain.Replicas[0].API)
 	x.watcher = api.NewWatcherClient(http.DefaultClient, "http://"+term.chain.Watchers[0].API)
@@ -160,7 +160,7 @@ func (x *issuing) balanceReceipt() *api.SignedReceipt {
 }
 
 func TestTheDaemonsShowAnAssetOnlyInItsOwnFields(t *testing.T) {
-	x := startIssuing(t)
+	x := startIssuing(t, 0)
 	for _, c := range []struct {
 		key   chain.Key
 		asset string
@@ -222,7 +222,7 @@ func (x *issuing) checkApplication(t *testing.T) {
 
 func TestTheLastReleaseTakesNoAssetForDollars(t *testing.T) {
 	old := needs.Release(t, needs.LastRelease)
-	x := startIssuing(t)
+	x := startIssuing(t, 0)
 	text, err := protojson.Marshal(x.balanceReceipt())
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(x.dir, "balance.json"), text, 0o600))
@@ -237,5 +237,40 @@ func TestTheLastReleaseTakesNoAssetForDollars(t *testing.T) {
 				t.Errorf("its %s shows %s, or names dollars:\n%s", command, cents, printed)
 			}
 		}
+	}
+}
+
+func TestAProviderBuysOnlyAnAssetThatItsOperatorHasNamed(t *testing.T) {
+	x := startIssuing(t, capital)
+	daemon, seller := x.chain.Providers[0], x.account(x.issuer, "EUR").Index
+	provider := api.NewProviderClient(http.DefaultClient, "http://"+daemon.API)
+	request := &api.QuoteRequest{Chain: x.id.String(), Seller: seller, Asset: x.euro.ID.String(), Units: 10_000}
+	var key chain.Key
+	must(t, key.UnmarshalText([]byte(x.awaitBook(daemon, "bought", (*api.BookResponse).GetBuying).Key)))
+	x.send("capital", chain.WithSum(chain.Pay{To: key, MaxAccountFee: 100}, x.euro.Of(400_000).Sum()))
+	if answer := answerOf(x, provider.Quote, request); answer.Quote != nil || !strings.Contains(answer.Why, "has not named") {
+		t.Fatalf("it answers %v", answer)
+	}
+	x.restart(daemon, fmt.Sprintf(`assets = ["%s:0.5"]\n`, x.euro.ID))
+	x.awaitBook(daemon, "bought euros", func(b *api.BookResponse) bool { return b.Buying && len(b.Assets) == 1 && b.Assets[0].Why == "" })
+	if answer := answerOf(x, provider.Quote, &api.QuoteRequest{Chain: x.id.String(), Seller: seller, Amount: 1000}); answer.Quote != nil {
+		t.Errorf("it takes a purse for dollars: %v", answer)
+	}
+	said := answerOf(x, provider.Quote, request)
+	quote, err := said.Quote.Chain()
+	if err != nil || said.Quote.Price+said.Quote.Cover+said.Quote.Floor > 0 || quote.Price != 10_000-500-10 || quote.Verify(x.id, 10_000) {
+		t.Fatalf("it answers %v", said)
+	}
+	sale := x.send("sale", chain.WithSum(chain.Withdraw{To: x.shop, Quotes: []chain.Quote{quote}}, x.euro.Of(10_000).Sum())).Withdrawal.Sale
+	_, err = x.ledger().AwaitWithdrawal(x.ctx, x.idOf("sale"), func(*api.Withdrawal) {})
+	must(t, err)
+	x.awaitBook(daemon, "was repaid", func(b *api.BookResponse) bool { return b.Assets[0].Balance == 400_510 && b.Balance == capital })
+	if got := strings.Join(x.feedOf(key, "EUR", 0), ", "); got != "payment +400.000 -0.000, sale +0.000 -9.490, payout +10.000 -0.000" || sale.Price+sale.Arrived > 0 {
+		t.Errorf("the sale is %v, and the provider's feed %s", sale, got)
+	}
+	x.feedOf(x.issuer, "", treasury)
+	x.feedOf(x.shop, "EUR", 0)
+	if s := x.receiptOf(&api.AttestRequest{About: &api.AttestRequest_Id{Id: x.moves["sale"].Id}}).Statement; s["paid_amount"] != "9.490" {
+		t.Errorf("its receipt says %v", s)
 	}
 }

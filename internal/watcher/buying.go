@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/watcher/market"
 )
 
@@ -37,7 +36,14 @@ func RunProvider(ctx context.Context, c ProviderConfig, log *slog.Logger) error 
 	}
 	p.policy.Fees = market.Fees{Flat: c.FlatFee, Bps: c.FeeBps, DryBps: max(c.DryFeeBps, c.FeeBps)}
 	p.policy.MaxWithdrawal, p.policy.Guests, p.policy.Constants = c.MaxWithdrawal, c.ApprovedGuests, c.ApprovedConstants
-	p.acceptedUpTo = c.AcceptLossesUpTo
+	p.acceptedUpTo, p.offers = c.AcceptLossesUpTo, map[chain.AssetID]market.Offer{}
+	for _, text := range c.Assets {
+		offer, err := market.ParseOffer(text)
+		if err != nil {
+			return daemon.BadKey("assets", "has %q; %v", text, err)
+		}
+		p.offers[offer.Asset] = offer
+	}
 	p.log.Info("it buys", "key", chain.KeyOf(p.secret))
 	return p.serve(ctx, c.Listen, c.Public, explorer.WalletConfig{})
 }
@@ -49,6 +55,10 @@ func (p *process) Quote(ctx context.Context, r *api.QuoteRequest) (*api.QuoteRes
 	if r.Chain != p.chain.String() {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("buys on chain %s; pass that as chain", p.chain))
 	}
+	sum, err := sumToQuote(r)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	v, err := p.viewToQuoteFrom(ctx)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -56,25 +66,39 @@ func (p *process) Quote(ctx context.Context, r *api.QuoteRequest) (*api.QuoteRes
 	if why := v.whyNotBuying(); why != nil {
 		return &api.QuoteResponse{Height: v.height, Why: notBuying(why)}, nil
 	}
-	if v.balances.assetOf(chain.Account(r.Seller)) != 0 {
-		return &api.QuoteResponse{Height: v.height, Why: "It buys only withdrawals of dollars, and that account is a purse of another asset."}, nil
+	d, err := p.deskFor(v, sum.Asset)
+	if err != nil {
+		return &api.QuoteResponse{Height: v.height, Why: notBuying(err)}, nil
 	}
 	seller := v.holding(chain.Account(r.Seller))
-	answer := &api.QuoteResponse{Height: seller.Height, Overdraft: r.Amount > seller.Balance}
+	if v.balances.assetOf(seller.Account) != d.number { // It may have yet to see the purse opened.
+		return &api.QuoteResponse{Height: v.height, Why: fmt.Sprintf("After block %d, that account is not one of %s.", v.height, d.Asset.Name())}, nil
+	}
+	answer := &api.QuoteResponse{Height: seller.Height, Overdraft: sum.Units > seller.Balance}
 	if answer.Overdraft {
-		answer.Why = fmt.Sprintf("It is an overdraft: after block %d, the account holds %s in Kestrel.", seller.Height, phrase.Dollars(seller.Balance))
+		answer.Why = fmt.Sprintf("It is an overdraft: after block %d, the account holds %s in Kestrel.", seller.Height, d.Asset.Format(seller.Balance))
 		return answer, nil
 	}
 	var q chain.Quote
-	q, answer.Why = p.policy.Quote(v.Funds, seller, r.Amount)
+	q, answer.Why = d.Quote(d.Funds, seller, sum.Units)
 	if answer.Why != "" {
 		return answer, nil
 	}
 	notice := max(cmp.Or(v.open.terms, p.genesis.Terms()).Constants.UnbondBlocks, market.LeastQuoteLife) // Terms that it has yet to hear of can take effect after that.
 	q.Expiry = min(q.Expiry, v.height+notice, v.height+market.QuoteLife(p.played()), v.claims.lastSafeBlock(p.played()))
 	p.quotes.Add(1)
-	answer.Quote = api.NewQuote(q.Sign(p.chain, r.Amount, p.secret))
+	answer.Quote = api.NewQuoteIn(sum.Asset, q.SignSum(p.chain, sum, p.secret))
 	return answer, nil
+}
+
+func sumToQuote(r *api.QuoteRequest) (sum chain.Sum, _ error) {
+	if r.Asset == "" && r.Units == 0 {
+		return chain.Cents(r.Amount), nil
+	}
+	if sum.Units = r.Units; sum.Asset.UnmarshalText([]byte(r.Asset)) != nil || sum.Asset.IsZero() || r.Amount != 0 {
+		return sum, errors.New("give either an amount in cents, or another asset's id and units")
+	}
+	return sum, nil
 }
 
 // pausePatience is within the two seconds for which a client waits for a quote.
@@ -137,7 +161,7 @@ func (w watcher) Book(ctx context.Context, _ *api.BookRequest) (*api.BookRespons
 	answer := &api.BookResponse{
 		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.height, Buying: v.whyNotBuying() == nil,
 		FlatFee: p.policy.Fees.Flat, FeeBps: p.policy.Fees.Bps, DryFeeBps: p.policy.Fees.DryBps, Version: daemon.Version(),
-		Balance: v.Balance, Exposure: v.Exposure,
+		Balance: v.Balance, Exposure: v.Exposure, Assets: p.describeDesks(v),
 	}
 	if why := v.whyNotBuying(); why != nil {
 		answer.Why = notBuying(why)
@@ -145,16 +169,18 @@ func (w watcher) Book(ctx context.Context, _ *api.BookRequest) (*api.BookRespons
 	return answer, nil
 }
 
-func (p *process) findAccount(ctx context.Context) (chain.Account, error) {
-	key := chain.KeyOf(p.secret)
-	answer, err := p.ledger.Account(ctx, key)
+func (s *session) findAccounts(ctx context.Context) error {
+	key := chain.KeyOf(s.secret)
+	answer, err := s.ledger.Purses(ctx, key)
 	if err != nil {
-		return 0, fmt.Errorf("looking up its account: %w", err)
+		return fmt.Errorf("looking up its account: %w", err)
 	}
 	if answer.Account == nil {
-		return 0, fmt.Errorf("its key has no account; open one with: kestrel pay %s AMOUNT", key)
+		return fmt.Errorf("its key has no account; open one with: kestrel pay %s AMOUNT", key)
 	}
-	return chain.Account(answer.Account.Index), nil
+	s.book.Account = chain.Account(answer.Account.Index)
+	s.notePurses(answer)
+	return nil
 }
 
 // lookAtFunds also compares its last block with the ledger's: on false blocks it would lose
@@ -165,9 +191,10 @@ func (s *session) lookAtFunds(ctx context.Context) error {
 	if err == nil && status.Height == s.executor.height && status.Head != s.executor.hash.String() {
 		return errFalseBlocks
 	}
-	account, err := s.ledger.Account(ctx, chain.KeyOf(s.secret))
+	account, err := s.ledger.Purses(ctx, chain.KeyOf(s.secret))
 	if err == nil {
 		s.book.Balance, s.book.Exposure, s.book.FundsAt = account.Account.GetBalance(), account.Account.GetExposure(), account.Height
+		s.notePurses(account)
 	} else if s.book.FundsAt == 0 {
 		return fmt.Errorf("asking for its balance: %w", err)
 	}

@@ -71,6 +71,8 @@ type ProviderConfig struct {
 	ApprovedGuests    []string `toml:"approved_guests,omitempty" placeholder:"HASH" help:"The guests of amendments under which it buys, besides that of the genesis."`
 	ApprovedConstants []string `toml:"approved_constants,omitempty" placeholder:"NAME=VALUE" help:"The amended constants under which it buys, such as window=900. Fees and the edition of the rules need no approval."`
 
+	Assets []string `toml:"assets,omitempty" placeholder:"ID[:FLAT_FEE[:MAX]]" help:"The other assets that it buys, each with its own purse of that asset. A flat fee or a largest withdrawal that is left out is 0."`
+
 	// AcceptLossesUpTo lets a provider buy again after it has lost money. It is 0 by default, since whoever caused one loss
 	// can cause the next. Set it once the cause is mended. See journal/who-vouches.md.
 	AcceptLossesUpTo uint64 `toml:"accept_losses_up_to,omitzero" placeholder:"EPOCH" help:"The newest closed epoch in which it may have lost money, and still buy."`

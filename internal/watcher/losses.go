@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -59,17 +60,19 @@ func (p *process) backdateUndoneLoss(open uint64) {
 // checkRepaid notes a loss unless a memory has the records of some of an epoch's purchases. A guest must write a record
 // with its message, so an epoch that is still open shows a loss too.
 func (p *process) checkRepaid(e epoch, purchases []chain.Sale, records machine.Memory) {
-	var lost uint64
-	page := new(chain.Page)
+	var lost audit.Sums
+	page, assets := new(chain.Page), audit.AssetsIn(records, e.hasKernel())
 	for _, s := range purchases {
 		records.Read(abi.Outbox+uint64(s.Number)*abi.RecordSize, page[:abi.RecordSize])
 		if !s.RepaidBy(chain.RecordAt(page, 0, e.stamp)) {
-			lost += s.Price
+			lost.Add(assets(s.Buyer), s.Price)
 		}
 	}
-	if lost > 0 {
-		p.noteLoss(e.number)
-		p.log.Error("ALARM: the escrow does not repay withdrawals that it bought", "epoch", e.number, "lost", phrase.Dollars(lost))
+	for asset, units := range lost {
+		if units > 0 {
+			p.noteLoss(e.number)
+			p.log.Error("ALARM: the escrow does not repay withdrawals that it bought", "epoch", e.number, "lost", sumOf(chain.AssetNumber(asset), units))
+		}
 	}
 }
 
@@ -78,12 +81,12 @@ func (p *process) checkClosed(e epoch) { p.checkRepaid(e, e.purchases, e.end) }
 
 // addPurchases adds to an epoch what the provider bought in one of its blocks.
 func (p *process) addPurchases(e *epoch, b *chain.Block) {
-	me := p.account.Load()
-	if me == nil {
+	mine := p.accounts.Load()
+	if mine == nil {
 		return
 	}
 	for _, s := range b.Outcome.Sales {
-		if s.Buyer == *me && s.Epoch == e.number {
+		if s.Epoch == e.number && slices.Contains(*mine, s.Buyer) {
 			e.purchases = append(e.purchases, s)
 		}
 	}

@@ -51,6 +51,7 @@ const (
 // owns the second group of fields and all that a session holds. The handlers use only the others.
 type process struct {
 	policy       market.Policy
+	offers       map[chain.AssetID]market.Offer
 	genesis      *genesis.Genesis
 	chain        chain.ID
 	alarmPath    string
@@ -85,8 +86,8 @@ type process struct {
 	checkpointed atomic.Pointer[audit.Cursor] // An earlier process had come so far. The check of histories takes it from here.
 	hashedBefore atomic.Uint64                // An earlier process, whose state is lost, had checked the histories up to this epoch.
 	mishandled   depositAlarms
-	account      atomic.Pointer[chain.Account] // A provider's is set before its first view.
-	lastLoss     wait.Latest[uint64]           // This is the newest epoch that did not repay it, or 0.
+	accounts     atomic.Pointer[[]chain.Account] // A provider's are set before its first view.
+	lastLoss     wait.Latest[uint64]             // This is the newest epoch that did not repay it, or 0.
 	mending      mending
 	carried      atomic.Pointer[carriedLists]
 	quotes       atomic.Uint64

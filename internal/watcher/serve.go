@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
@@ -30,6 +31,7 @@ type view struct {
 	trail   trail
 	claims  games
 	silence silence
+	purses  map[chain.AssetID]purseFunds
 	market.Funds
 	market.Totals
 }

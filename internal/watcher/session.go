@@ -24,7 +24,8 @@ type session struct {
 	silence      silence
 	announcement market.Announcement
 	book         *market.Book // A watcher's stays empty.
-	ends         *ends        // See view.
+	purses       map[chain.AssetID]purseBook
+	ends         *ends // See view.
 	trail        trail
 
 	from        uint64 // It took the state after this epoch on the ledger's word.
@@ -75,7 +76,7 @@ func (p *process) followLedger(ctx context.Context) error {
 // start returns a session that has caught up with a recent block.
 func (p *process) start(ctx context.Context) (*session, *chain.Block, error) {
 	began := time.Now()
-	s := &session{process: p, book: market.NewBook(0), ends: newEnds(), why: errCatchingUp}
+	s := &session{process: p, book: market.NewBook(0), purses: map[chain.AssetID]purseBook{}, ends: newEnds(), why: errCatchingUp}
 	b, err := p.newestBlock(ctx)
 	if err == nil {
 		for _, forget := range p.forgetters {
@@ -84,9 +85,7 @@ func (p *process) start(ctx context.Context) (*session, *chain.Block, error) {
 		p.forgetUndoneReports(ctx, b.Height)
 	}
 	if err == nil && p.buys() {
-		if s.book.Account, err = p.findAccount(ctx); err == nil {
-			p.account.Store(new(s.book.Account))
-		}
+		err = s.findAccounts(ctx)
 	}
 	if err == nil {
 		s.executor, err = p.catchUp(ctx, b, s.keepConfirmed)
@@ -118,6 +117,9 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	}
 	if s.buys() {
 		s.book.Follow(b.Height, &b.Outcome)
+		for _, purse := range s.purses {
+			purse.Follow(b.Height, &b.Outcome)
+		}
 		open := &s.executor.open
 		checked := len(open.purchases)
 		if s.addPurchases(open, b); s.executor.alarm == nil { // After an alarm no record is written.
@@ -203,6 +205,7 @@ func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
 	v := view{heard: time.Now(), kestrel: k, ends: s.ends, from: s.from, missed: s.missed, trail: s.trail, claims: s.claims, silence: s.silence, Funds: s.book.Funds, Totals: s.book.Totals}
+	v.purses = s.purseFunds()
 	s.noteMishandled(k.epochs()...)
 	s.backdateUndoneLoss(k.open.number)
 	v.doubt = cmp.Or(s.whyNotVouching(v), s.lossDoubt(v), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()),

@@ -141,7 +141,7 @@ func stateMove(m *api.Move, block *uint64) statement {
 	case m.PlainKind() == chain.KindPay.String(), m.PlainKind() == chain.KindMint.String():
 		paid(m.To, asked, m.Saved)
 	case w.GetSale() != nil:
-		paid(m.To, asked.Asset.Of(w.Sale.Arrived), m.Saved)
+		paid(m.To, w.Sale.ArrivedValue(), m.Saved)
 	case w.GetStage().Final():
 		if w.Payout != nil && w.Payout.Value().Asset == asked.Asset { // A false claim can pay another, and that is a rejection.
 			paid(w.Payout.To, w.Payout.Value(), w.Settled)

@@ -54,7 +54,9 @@ func (a *Service) Attest(ctx context.Context, request *api.AttestRequest) (*api.
 	if answer.Receipt.Proof != nil {
 		tokens = a.gatherings.balances
 	}
-	gather := func() error { return a.gather(ctx, &api.AttestRequest{About: request.About, Asset: request.Asset}, answer.Receipt) }
+	gather := func() error {
+		return a.gather(ctx, &api.AttestRequest{About: request.About, Asset: request.Asset}, answer.Receipt)
+	}
 	return answer, daemon.Aside(ctx, func() error { return inTurn(ctx, tokens, restsPerProof*time.Duration(a.Replicas)*proving, gather) })
 }
 

@@ -71,7 +71,7 @@ func (f *filling[T]) spent(m *userMove[T]) bool {
 	if m.Expiry < f.height {
 		return true
 	}
-	if f.refusals < mostCleared || m.way == quoted || !f.failed[m.account] {
+	if f.refusals < mostCleared || m.queue == quotedQueue || !f.failed[m.account] {
 		return false
 	}
 	f.lane.doubtful = append(f.lane.doubtful, m)
@@ -80,7 +80,7 @@ func (f *filling[T]) spent(m *userMove[T]) bool {
 
 // noteVoid follows a refusal. That of a quoted withdrawal says nothing about its sender, and those never pile up.
 func (f *filling[T]) noteVoid(m *userMove[T]) {
-	if m.way != quoted {
+	if m.queue != quotedQueue {
 		f.refusals++
 		f.failed[m.account] = true
 	}

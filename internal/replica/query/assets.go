@@ -139,11 +139,12 @@ func describeAccount(l *ledger.Ledger, key chain.Key, asset chain.AssetNumber) *
 		return nil
 	}
 	account := &api.Account{Key: key.String(), Index: uint32(a.Index), FreeWithdrawal: !a.Withdrew, Asset: api.NewDenomination(l.AssetAt(asset).Denomination)}
+	account.Exposure, account.ExposureUnits = account.Asset.Split(l.Exposure(a.Index))
 	if account.Balance, account.Units = account.Asset.Split(a.Balance); asset != 0 {
 		return account
 	}
 	unbonding := l.Unbonding(a.Index)
-	account.Exposure, account.Unbonding, account.UnbondingDue = l.Exposure(a.Index), unbonding.Amount, unbonding.Due
+	account.Unbonding, account.UnbondingDue = unbonding.Amount, unbonding.Due
 	if seat, ok := l.Seat(key); ok {
 		account.Seat = describeSeat(l, seat)
 	}

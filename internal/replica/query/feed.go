@@ -179,7 +179,7 @@ func flowOf(account holder, e archive.Event) (_ api.EventKind, f flow) {
 			f.received = m.Sale.Arrived
 		}
 		if m.Sale.Buyer == account.Index {
-			f.sent, f.ledgerOut = m.Sale.Price, m.Debit
+			f.sent, f.ledgerOut = m.Sale.Price, m.Sale.Price
 		}
 		return api.EventKind_EVENT_KIND_SALE, f
 	default:
@@ -189,7 +189,8 @@ func flowOf(account holder, e archive.Event) (_ api.EventKind, f flow) {
 
 func flowOfMove(account holder, m archive.Move) (_ api.EventKind, f flow) {
 	sends := m.Sender == account.Key
-	if sends && account.asset.IsDollars() && m.Sale == (archive.Sale{}) {
+	buyerPays := m.Sale != (archive.Sale{}) && m.Sum.Asset.IsZero()
+	if sends && account.asset.IsDollars() && !buyerPays {
 		f.ledgerOut = m.Debit
 	}
 	if m.Sum.Asset != account.asset.ID { // The account only paid its fee.

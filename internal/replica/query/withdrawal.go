@@ -17,7 +17,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // MaxListed keeps a list of withdrawals or payments to a few milliseconds of the public port's time.
@@ -142,16 +141,16 @@ func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Wi
 		Expected: moment(o.Expected), Latest: moment(o.Latest),
 	}
 	if described.SetValue(amount); w.Sale != (archive.Sale{}) {
-		described.Sale = &api.Sale{Buyer: due.To, Price: w.Sale.Price, Arrived: w.Sale.Arrived}
-		described.Why = whyBought(w.Sale, o)
+		described.Sale = api.NewSale(due.To, amount.Asset, w.Sale.Price, w.Sale.Arrived)
+		described.Why = whyBought(described.Sale.ArrivedValue(), o)
 	}
 	return described, err
 }
 
 // whyBought is for the withdrawal's owner, whom its further stages do not concern. It leads
 // with what arrived, since anyone can buy their own overdraft of any amount for a few cents.
-func whyBought(sale archive.Sale, o forecast.Outlook) string {
-	why := fmt.Sprintf("%s has arrived in the recipient's account on the ledger, from a buyer.", phrase.Dollars(sale.Arrived))
+func whyBought(arrived chain.Amount, o forecast.Outlook) string {
+	why := fmt.Sprintf("%s has arrived in the recipient's account on the ledger, from a buyer.", arrived)
 	switch {
 	case o.Stage == api.Stage_STAGE_PAID:
 		return why + " The escrow has since paid the buyer."

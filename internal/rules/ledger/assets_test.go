@@ -213,7 +213,6 @@ func TestWhoeverHasNoDollarsWithdrawsEachAssetFree(t *testing.T) {
 		w.reload()
 		w.expect(chain.NoFunds, pauper, in(asset, 5, chain.Withdraw{To: pauper}))
 	}
-	w.expect(chain.DollarsOnly, pauper, in(eur, 500, selling(500, w.quote(alice, 490, 500))))
 }
 
 func TestACallPaysFromItsPurseAndNamesItsPayeeByKey(t *testing.T) {

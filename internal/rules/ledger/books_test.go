@@ -163,3 +163,31 @@ func TestAChainOfEdition4GetsAssetsByItsAmendment(t *testing.T) {
 		t.Errorf("the pauper holds %d", w.balance(pauper))
 	}
 }
+
+func TestASaleOfAnAssetCostsItsProviderNoDollarsAndIsRepaidInThatAsset(t *testing.T) {
+	w := withAssets(t, kernelConstants())
+	w.settleAll()
+	seller, _ := w.purse(pauper, eur)
+	sale := func(provider chain.Key, account chain.Account, price, cover uint64) chain.Move {
+		q := w.quote(provider, price, cover)
+		q.Seller = account
+		return in(eur, 500, chain.Withdraw{To: pauper, Quotes: []chain.Quote{q}})
+	}
+	w.expect(chain.NoFunds, pauper, sale(alice, seller, 490, 1000))
+	w.expect(chain.OK, bob, chain.Pay{To: pauper, Amount: 10})
+	w.expect(chain.BadQuote, pauper, sale(alice, 2, 490, 1000)) // That is the pauper's dollar account.
+	w.expect(chain.BadQuote, pauper, sale(alice, seller, 0, 1000))
+	w.expect(chain.ProviderDry, pauper, sale(bob, seller, 490, 1000))
+
+	dollars, sold := w.balance(alice), w.entry(pauper, sale(alice, seller, 490, 999))
+	sold.Tip = 3
+	b, reasons := w.try(sold, w.entry(pauper, sale(alice, seller, 490, 999)))
+	buyer, left := w.purse(alice, eur)
+	if reasons[1] != chain.Uncovered || left != 4000-490 || w.has(pauper, eur) != 490 || w.balance(alice) != dollars ||
+		w.balance(pauper) != 10-3-w.Constants().MoveFee || w.Exposure(buyer) != 490 {
+		t.Fatalf("two sales are answered %v, and give %+v and %+v", reasons, b.Outcome.Sales, b.Outcome.Charges)
+	}
+	if w.settleAs(false, accepted(seller, 500)); w.has(alice, eur) != 4010 || w.has(pauper, eur) != 490 {
+		t.Errorf("the provider ends with %d, and the seller with %d", w.has(alice, eur), w.has(pauper, eur))
+	}
+}

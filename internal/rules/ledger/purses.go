@@ -46,8 +46,6 @@ func checkAsset(v view, t *terms, move chain.Move) chain.Reason {
 		return chain.Malformed
 	case !listed, !recipientListed:
 		return chain.UnknownAsset
-	case chain.Quoted(move):
-		return chain.DollarsOnly
 	case !exists && move.Kind() != chain.KindMint:
 		return chain.UnknownAccount
 	}

@@ -64,9 +64,9 @@ func (l *Ledger) debitsAfter(height uint64, a chain.Account) (sum uint64) {
 
 // checkQuotes takes the first quote that holds. If none does, the reason is that of
 // the last, which is the dearest and so the least likely to be bait.
-func checkQuotes(v view, t *terms, m chain.Withdraw, tip uint64) (reason chain.Reason) {
-	for _, q := range m.Quotes {
-		reason = checkQuote(v, t, q, m.Amount, tip)
+func checkQuotes(v view, t *terms, quotes []chain.Quote, amount, tip uint64) (reason chain.Reason) {
+	for _, q := range quotes {
+		reason = checkQuote(v, t, q, amount, tip)
 		if reason == chain.OK {
 			break
 		}
@@ -75,12 +75,17 @@ func checkQuotes(v view, t *terms, m chain.Withdraw, tip uint64) (reason chain.R
 }
 
 // checkQuote makes the provider the payer, of the fee and the tip too. So a seller
-// needs nothing on the ledger to bid for a place in a block.
+// needs nothing on the ledger to bid for a place in a block. Those are cents, which a price in another
+// asset cannot pay. Its seller pays them then, or it would be spending the provider's dollars.
 func checkQuote(v view, t *terms, q chain.Quote, amount, tip uint64) chain.Reason {
 	head := v.Height()
-	provider, _ := v.Account(q.Provider) // one without an account has no money either
+	provider, _ := accountOf(v, q.Provider, t.asset) // one without an account has no money either
+	var deducted uint64
+	if t.asset == 0 {
+		deducted = saturatingAdd(t.fee, tip)
+	}
 	switch {
-	case q.Seller != t.sender.Index || q.Price > amount || q.Price <= saturatingAdd(t.fee, tip):
+	case q.Seller != t.source.Index || q.Price > amount || q.Price <= deducted:
 		return chain.BadQuote
 	case q.Expiry <= head || q.Height == 0 || q.Height > head || head-q.Height >= chain.QuoteBlocks || v.blockHash(q.Height) != q.Block:
 		return chain.StaleQuote
@@ -89,16 +94,27 @@ func checkQuote(v view, t *terms, q chain.Quote, amount, tip uint64) chain.Reaso
 	case amount > q.Cover || v.debitsAfter(q.Height, q.Seller) > q.Cover-amount:
 		return chain.Uncovered
 	}
-	t.payer, t.amount = provider, q.Price-t.fee-tip
+	if t.sale = (sale{provider.Index, q.Price, q.Price - deducted}); t.asset == 0 {
+		t.payer, t.amount = provider, t.sale.arrived
+	}
 	return chain.OK
 }
 
-// sell comes after the provider is charged, and just before the withdrawal is admitted.
+// sale is what a quote that is taken fixes.
+type sale struct {
+	buyer          chain.Account
+	price, arrived uint64
+}
+
+// sell comes after the cents are charged, and just before the withdrawal is admitted.
 func (d *Draft) sell(t terms) {
 	open, m := d.l.open(), t.message
 	sale := chain.Sale{
-		Epoch: open.Number, Number: open.Withdrawals, Buyer: t.payer.Index, To: m.To,
-		Amount: m.Amount, Price: t.amount + t.fee, Arrived: t.amount,
+		Epoch: open.Number, Number: open.Withdrawals, Buyer: t.sale.buyer, To: m.To,
+		Amount: m.Amount, Price: t.sale.price, Arrived: t.sale.arrived,
+	}
+	if t.asset != 0 {
+		d.setBalance(sale.Buyer, d.l.AccountAt(sale.Buyer).Balance-sale.Price)
 	}
 	d.credit(sale.To, sale.Arrived)
 	d.used.sales++

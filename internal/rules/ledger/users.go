@@ -13,13 +13,14 @@ import (
 // terms are what a valid user move takes from its payer's ledger balance.
 type terms struct {
 	sender  Account // as it is before the move
-	payer   Account // the sender, or the provider whose quote is taken
+	payer   Account // the sender, or the provider whose quote in dollars is taken
 	source  Account // the sender's account of the move's asset; for a mint that has none, the sender
 	asset   chain.AssetNumber
-	amount  uint64          // cents that go to a recipient, a seat or the escrow, or are burnt
-	units   uint64          // likewise of another asset, from the source
-	fee     uint64          // goes to the fees, and includes the tip
-	staked  uint64          // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
+	amount  uint64 // cents that go to a recipient, a seat or the escrow, or are burnt
+	units   uint64 // likewise of another asset, from the source
+	fee     uint64 // goes to the fees, and includes the tip
+	staked  uint64 // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
+	sale    sale
 	free    bool            // it is the source's free withdrawal or free rekey of this period
 	message *chain.Message  // for the inbox, if the move has one
 	before  []chain.Message // These go just before it, and each takes a slot and abi.BasicAllowance.
@@ -109,8 +110,8 @@ type Estimate struct {
 	Cost uint64
 	// Free says that it is its source's free withdrawal, or free rekey, of this period.
 	Free bool
-	// Source is the sender's account of the move's asset. If that is a purse, the move takes Units from its ledger balance.
-	Source Account
+	// Purse is zero unless the move's source is one. The move then takes Units from its ledger balance.
+	Purse Account
 	Units  uint64
 	// OpensPurse says that it needs room in the inbox as a transfer does, whatever its kind.
 	OpensPurse bool
@@ -135,7 +136,11 @@ func (l *Ledger) EstimatePrepared(e *Prepared) (Estimate, chain.Reason) {
 	if e.Move.Kind() == chain.KindUnstake && l.disarms(e.Sender, t.staked) {
 		return Estimate{}, chain.Locked
 	}
-	return Estimate{Cost: t.cost(), Free: t.free, Source: t.source, Units: t.units, OpensPurse: t.opens.purse != 0}, chain.OK
+	estimate := Estimate{Cost: t.cost(), Free: t.free, Units: t.units, OpensPurse: t.opens.purse != 0}
+	if t.source.Asset != 0 {
+		estimate.Purse = t.source
+	}
+	return estimate, chain.OK
 }
 
 func checkUserMove(v view, used usage, e chain.Entry, id chain.MoveID) (effect, chain.Reason) {

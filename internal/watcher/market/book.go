@@ -22,7 +22,7 @@ type withdrawal struct {
 	number uint32
 }
 
-// Funds is what a price depends on, in cents.
+// Funds is what a price depends on, in the book's asset.
 type Funds struct {
 	Balance  uint64 // on the ledger
 	Exposure uint64 // the prices that it has paid, and the escrow has yet to repay
@@ -30,7 +30,7 @@ type Funds struct {
 }
 
 // Totals count what happened to the provider in the blocks that its book has followed.
-// The first field is a number, and the others are cents.
+// The first field is a number, and the others are money.
 type Totals struct{ Bought, Earned, Lost uint64 }
 
 // NewBook returns the empty book of a provider with an account.

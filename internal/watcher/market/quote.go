@@ -6,12 +6,11 @@ import (
 	"math/bits"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // Fees are what a provider keeps of a withdrawal: a flat part, and a share of the amount.
 type Fees struct {
-	Flat uint64 // in cents
+	Flat uint64 // in the asset's units
 	// Bps is the share, in ten-thousandths, while it has all its capital, and DryBps is the
 	// share for its last cent. Both are less than the whole, and DryBps is no less than Bps.
 	Bps, DryBps uint64
@@ -36,6 +35,7 @@ func (f Fees) Of(amount uint64, paidOut float64) uint64 {
 
 // Policy is what the operator has set, and what follows from the chain's constants.
 type Policy struct {
+	Asset         chain.Denomination // All its sums are of this.
 	Fees          Fees
 	MaxWithdrawal uint64 // 0 means any
 	Life          uint64 // of a quote, in blocks
@@ -75,11 +75,11 @@ func (p Policy) Quote(f Funds, seller Holding, amount uint64) (q chain.Quote, wh
 	fee := p.Fees.Of(amount, 1-float64(floor)/float64(max(capital, 1)))
 	switch {
 	case fee >= amount:
-		return q, fmt.Sprintf("Its fee, %s, would leave nothing of the withdrawal.", phrase.Dollars(fee))
+		return q, fmt.Sprintf("Its fee, %s, would leave nothing of the withdrawal.", p.Asset.Format(fee))
 	case p.MaxWithdrawal > 0 && amount > p.MaxWithdrawal:
-		return q, fmt.Sprintf("It buys no withdrawal of more than %s.", phrase.Dollars(p.MaxWithdrawal))
+		return q, fmt.Sprintf("It buys no withdrawal of more than %s.", p.Asset.Format(p.MaxWithdrawal))
 	case amount-fee > f.Balance:
-		return q, fmt.Sprintf("It has run dry: it can pay out only %s until it is repaid.", phrase.Dollars(f.Balance))
+		return q, fmt.Sprintf("It has run dry: it can pay out only %s until it is repaid.", p.Asset.Format(f.Balance))
 	}
 	return chain.Quote{
 		Seller: seller.Account, Price: amount - fee, Height: seller.Height, Block: seller.Block,

@@ -4,13 +4,15 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Denomination } from "./ledger_common_pb.js";
+import { file_ledger_common } from "./ledger_common_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file provider.proto.
  */
 export const file_provider: GenFile = /*@__PURE__*/
-  fileDesc("Cg5wcm92aWRlci5wcm90bxIKa2VzdHJlbC52MSI9CgxRdW90ZVJlcXVlc3QSDQoFY2hhaW4YASABKAkSDgoGYW1vdW50GAIgASgEEg4KBnNlbGxlchgDIAEoDSJhCg1RdW90ZVJlc3BvbnNlEiAKBXF1b3RlGAEgASgLMhEua2VzdHJlbC52MS5RdW90ZRILCgN3aHkYAiABKAkSEQoJb3ZlcmRyYWZ0GAMgASgIEg4KBmhlaWdodBgEIAEoBCKYAQoFUXVvdGUSEAoIcHJvdmlkZXIYASABKAkSDgoGc2VsbGVyGAIgASgNEg0KBXByaWNlGAMgASgEEg4KBmhlaWdodBgEIAEoBBINCgVibG9jaxgFIAEoCRIOCgZleHBpcnkYBiABKAQSDQoFY292ZXIYByABKAQSDQoFZmxvb3IYCCABKAQSEQoJc2lnbmF0dXJlGAkgASgMIg0KC0Jvb2tSZXF1ZXN0IsMBCgxCb29rUmVzcG9uc2USDQoFY2hhaW4YASABKAkSCwoDa2V5GAIgASgJEg4KBmhlaWdodBgDIAEoBBIOCgZidXlpbmcYBCABKAgSCwoDd2h5GAUgASgJEhAKCGZsYXRfZmVlGAYgASgEEg8KB2ZlZV9icHMYByABKAQSEwoLZHJ5X2ZlZV9icHMYCiABKAQSDwoHYmFsYW5jZRgIIAEoBBIQCghleHBvc3VyZRgJIAEoBBIPCgd2ZXJzaW9uGCggASgJMoMBCghQcm92aWRlchI8CgVRdW90ZRIYLmtlc3RyZWwudjEuUXVvdGVSZXF1ZXN0Ghkua2VzdHJlbC52MS5RdW90ZVJlc3BvbnNlEjkKBEJvb2sSFy5rZXN0cmVsLnYxLkJvb2tSZXF1ZXN0Ghgua2VzdHJlbC52MS5Cb29rUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z");
+  fileDesc("Cg5wcm92aWRlci5wcm90bxIKa2VzdHJlbC52MSJbCgxRdW90ZVJlcXVlc3QSDQoFY2hhaW4YASABKAkSDgoGYW1vdW50GAIgASgEEg4KBnNlbGxlchgDIAEoDRINCgVhc3NldBhkIAEoCRINCgV1bml0cxhlIAEoBCJhCg1RdW90ZVJlc3BvbnNlEiAKBXF1b3RlGAEgASgLMhEua2VzdHJlbC52MS5RdW90ZRILCgN3aHkYAiABKAkSEQoJb3ZlcmRyYWZ0GAMgASgIEg4KBmhlaWdodBgEIAEoBCLpAQoFUXVvdGUSEAoIcHJvdmlkZXIYASABKAkSDgoGc2VsbGVyGAIgASgNEg0KBXByaWNlGAMgASgEEg4KBmhlaWdodBgEIAEoBBINCgVibG9jaxgFIAEoCRIOCgZleHBpcnkYBiABKAQSDQoFY292ZXIYByABKAQSDQoFZmxvb3IYCCABKAQSEQoJc2lnbmF0dXJlGAkgASgMEhAKCGFzc2V0X2lkGGQgASgJEhMKC3ByaWNlX3VuaXRzGGUgASgEEhMKC2NvdmVyX3VuaXRzGGYgASgEEhMKC2Zsb29yX3VuaXRzGGcgASgEIg0KC0Jvb2tSZXF1ZXN0IuoBCgxCb29rUmVzcG9uc2USDQoFY2hhaW4YASABKAkSCwoDa2V5GAIgASgJEg4KBmhlaWdodBgDIAEoBBIOCgZidXlpbmcYBCABKAgSCwoDd2h5GAUgASgJEhAKCGZsYXRfZmVlGAYgASgEEg8KB2ZlZV9icHMYByABKAQSEwoLZHJ5X2ZlZV9icHMYCiABKAQSDwoHYmFsYW5jZRgIIAEoBBIQCghleHBvc3VyZRgJIAEoBBIPCgd2ZXJzaW9uGCggASgJEiUKBmFzc2V0cxhkIAMoCzIVLmtlc3RyZWwudjEuQXNzZXRCb29rIo4BCglBc3NldEJvb2sSJwoFYXNzZXQYASABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhILCgN3aHkYAiABKAkSEAoIZmxhdF9mZWUYAyABKAQSFgoObWF4X3dpdGhkcmF3YWwYBCABKAQSDwoHYmFsYW5jZRgFIAEoBBIQCghleHBvc3VyZRgGIAEoBDKDAQoIUHJvdmlkZXISPAoFUXVvdGUSGC5rZXN0cmVsLnYxLlF1b3RlUmVxdWVzdBoZLmtlc3RyZWwudjEuUXVvdGVSZXNwb25zZRI5CgRCb29rEhcua2VzdHJlbC52MS5Cb29rUmVxdWVzdBoYLmtlc3RyZWwudjEuQm9va1Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger_common]);
 
 /**
  * @generated from message kestrel.v1.QuoteRequest
@@ -36,6 +38,18 @@ export type QuoteRequest = Message<"kestrel.v1.QuoteRequest"> & {
    * @generated from field: uint32 seller = 3;
    */
   seller: number;
+
+  /**
+   * For another asset than dollars: its id, and the withdrawal's units in place of amount. The seller is then the purse's index.
+   *
+   * @generated from field: string asset = 100;
+   */
+  asset: string;
+
+  /**
+   * @generated from field: uint64 units = 101;
+   */
+  units: bigint;
 };
 
 /**
@@ -143,6 +157,29 @@ export type Quote = Message<"kestrel.v1.Quote"> & {
    * @generated from field: bytes signature = 9;
    */
   signature: Uint8Array;
+
+  /**
+   * Set for another asset than dollars. These three then take the places of price, cover and floor.
+   * The recipient gets the whole price, and the seller pays the move's fee and tip in cents.
+   *
+   * @generated from field: string asset_id = 100;
+   */
+  assetId: string;
+
+  /**
+   * @generated from field: uint64 price_units = 101;
+   */
+  priceUnits: bigint;
+
+  /**
+   * @generated from field: uint64 cover_units = 102;
+   */
+  coverUnits: bigint;
+
+  /**
+   * @generated from field: uint64 floor_units = 103;
+   */
+  floorUnits: bigint;
 };
 
 /**
@@ -237,6 +274,13 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
    * @generated from field: string version = 40;
    */
   version: string;
+
+  /**
+   * The other assets that its operator has named.
+   *
+   * @generated from field: repeated kestrel.v1.AssetBook assets = 100;
+   */
+  assets: AssetBook[];
 };
 
 /**
@@ -245,6 +289,54 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
  */
 export const BookResponseSchema: GenMessage<BookResponse> = /*@__PURE__*/
   messageDesc(file_provider, 4);
+
+/**
+ * AssetBook is how a provider stands in one asset. Its sums are in that asset's units, and the shares of its fee are those of dollars.
+ *
+ * @generated from message kestrel.v1.AssetBook
+ */
+export type AssetBook = Message<"kestrel.v1.AssetBook"> & {
+  /**
+   * It has only the id until the provider has a purse.
+   *
+   * @generated from field: kestrel.v1.Denomination asset = 1;
+   */
+  asset?: Denomination | undefined;
+
+  /**
+   * A sentence, if it does not buy this asset even while it buys dollars.
+   *
+   * @generated from field: string why = 2;
+   */
+  why: string;
+
+  /**
+   * @generated from field: uint64 flat_fee = 3;
+   */
+  flatFee: bigint;
+
+  /**
+   * @generated from field: uint64 max_withdrawal = 4;
+   */
+  maxWithdrawal: bigint;
+
+  /**
+   * @generated from field: uint64 balance = 5;
+   */
+  balance: bigint;
+
+  /**
+   * @generated from field: uint64 exposure = 6;
+   */
+  exposure: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.AssetBook.
+ * Use `create(AssetBookSchema)` to create a new message.
+ */
+export const AssetBookSchema: GenMessage<AssetBook> = /*@__PURE__*/
+  messageDesc(file_provider, 5);
 
 /**
  * Provider is served by those who buy withdrawals. Nobody need trust one: the ledger
