@@ -45,6 +45,7 @@ type Chain struct {
 	Retention Retention
 	KeepFrom  uint64
 	OpenedAt  time.Time
+	Overlap   Overlap
 	// Fetch returns once the archive holds a range of blocks. It is set before consensus starts.
 	Fetch func(archive.Range) error
 	// OnApply, if set, is told of each block and of the time that it took.
@@ -52,13 +53,17 @@ type Chain struct {
 
 	// The lock guards Ledger, Era and Outages, and is never held while waiting for the disk, or for work
 	// that grows with the accounts or the inbox. So the ledger can be a block ahead of the archive, and of head.
-	sync.RWMutex
+	// Only a large block that awaits its commit holds it while waiting, and not for long; see ahead.go.
+	wait.RWLock
 	Ledger  *ledger.Ledger
 	Era     uint64 // that of the ledger's newest block
 	Outages uint64 // likewise; see consensus.Position
 	// advancing is held from a change to the ledger until the archive has it.
 	advancing   wait.Lock
 	logPosition archive.LogPosition
+
+	// tentative is the block that has been executed ahead of its commit, or nil.
+	tentative atomic.Pointer[tentative]
 
 	// filling is held while the inboxes are filled from the archive, and guards unread.
 	filling sync.Mutex
@@ -156,14 +161,13 @@ func Proposal(b *chain.Block) []byte {
 func (a *Chain) Apply(at consensus.Position, data []byte) error {
 	start := time.Now()
 	going, data := rates.Cut(data)
-	proposed, err := chain.DecodeBlock(data)
+	ended, err := a.execute(at, data)
 	if err != nil {
-		return fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
+		return err
 	}
-	a.Committed.Set(archive.LogPosition{Height: proposed.Height, Position: at})
-	b, err := a.execute(at, proposed)
-	if err != nil {
-		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
+	b := ended.Block
+	if err := a.keep(at, ended); err != nil {
+		return fmt.Errorf("applying block %d: %w", b.Height, err)
 	}
 	a.Head.Set(LastBlock{Height: b.Height, AppliedAt: time.Now(), FromLog: true, Rates: going})
 	a.Look(func(l *ledger.Ledger) { a.Withheld.Store(withheldAfter(l.Constants(), b, a.Withheld.Load())) })
@@ -180,29 +184,45 @@ func (a *Chain) Apply(at consensus.Position, data []byte) error {
 	return nil
 }
 
-func (a *Chain) execute(at consensus.Position, proposed *chain.Block) (*chain.Block, error) {
-	a.advancing.Lock()
-	defer a.advancing.Unlock()
-	a.Lock()
-	b, err := a.Ledger.Execute(proposed.Header, proposed.Entries)
-	if err == nil {
-		a.Era, a.Outages = at.Era(), at.Outages()
-		// Whoever reads the ledger's standing can then fetch the inbox that it names.
-		a.Inboxes.KeepFrom(a.Ledger.OldestKept())
-		a.Inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+// execute runs a committed block, unless that has been done ahead. If it succeeds, it leaves both locks held for keep.
+func (a *Chain) execute(at consensus.Position, data []byte) (ledger.Ended, error) {
+	if ended, found := a.takeHeld(chain.EncodedHeader(data)); found {
+		a.Committed.Set(archive.LogPosition{Height: ended.Block.Height, Position: at})
+		return ended, nil
 	}
-	a.Unlock()
+	proposed, err := chain.DecodeBlock(data)
 	if err != nil {
-		return nil, err
+		return ledger.Ended{}, fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
 	}
+	a.Committed.Set(archive.LogPosition{Height: proposed.Height, Position: at})
+	a.lockToAdvance()
+	ended, err := a.Ledger.Rehearse(proposed.Header, proposed.Entries)
+	if err != nil {
+		a.unlockBoth()
+		return ended, fmt.Errorf("applying block %d: %w", proposed.Height, err)
+	}
+	return ended, nil
+}
+
+// keep makes an executed block final, archives it, and lets go of both locks.
+func (a *Chain) keep(at consensus.Position, ended ledger.Ended) error {
+	defer a.advancing.Unlock()
+	b := ended.Block
+	ended.Keep()
+	a.Era, a.Outages = at.Era(), at.Outages()
+	// Whoever reads the ledger's standing can then fetch the inbox that it names.
+	a.Inboxes.KeepFrom(a.Ledger.OldestKept())
+	a.Inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+	a.Unlock()
+
 	encoded, logPosition := b.Encode(), archive.LogPosition{Height: b.Height, Position: at}
 	if err := a.Archive.Append(b, archive.Positioned{LogPosition: logPosition, Encoded: encoded}); err != nil {
-		return nil, err
+		return err
 	}
 	a.Blocks.applied.add(b.Height, encoded)
 	a.replayCost.Add(int64(blockCost + len(encoded)))
 	a.logPosition = logPosition
-	return b, nil
+	return nil
 }
 
 // Saved implements consensus.StateMachine.

@@ -24,6 +24,12 @@ func (a *applier) apply(e *pb.Entry) error {
 	return nil
 }
 
+func (a *applier) foresee(e *pb.Entry) {
+	if machine, ok := a.machine.(Foreseer); ok && e.GetIndex() > a.at.Index && len(e.Data) > 0 && e.Data[0] == entryData {
+		machine.Foresee(e.Data[1:])
+	}
+}
+
 func (a *applier) install(state []byte) error {
 	if err := a.machine.Import(state); err != nil {
 		return err

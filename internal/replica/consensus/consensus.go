@@ -80,6 +80,13 @@ type StateMachine interface {
 	Import(state []byte) error
 }
 
+// A Foreseer is a StateMachine that can begin on an entry before it is committed.
+type Foreseer interface {
+	// Foresee is told of the newest entry that a follower has been sent, which may never be committed. Nobody else
+	// may see any effect of it until Apply. It is called between calls of Apply and Import, and not for every entry.
+	Foresee(data []byte)
+}
+
 // Config describes one replica.
 type Config struct {
 	// Credentials say which replica this is, and whom it trusts.

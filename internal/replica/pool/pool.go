@@ -100,6 +100,13 @@ func (p *Pool[T]) TurnAway(check func(*ledger.Ledger, chain.Entry) chain.Reason)
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
 func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.Draft)) (*chain.Block, []Answer[T]) {
+	ended, answers := p.Draft(l, timeMillis, seats)
+	ended.Undo()
+	return ended.Block, answers
+}
+
+// Draft is Build, but leaves it to the caller to keep or undo the block.
+func (p *Pool[T]) Draft(l *ledger.Ledger, timeMillis int64, seats func(*ledger.Draft)) (ledger.Ended, []Answer[T]) {
 	p.added = 0
 	d := l.Draft(timeMillis)
 	d.Record(p.held)
@@ -110,7 +117,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	if p.last != nil {
 		p.last(d)
 	}
-	return d.BuildAndUndo(), answers
+	return d.End(), answers
 }
 
 // Rates are the going rates after the last Build.
