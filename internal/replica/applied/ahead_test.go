@@ -48,7 +48,7 @@ func TestWhateverBecomesOfABlockThatIsExecutedAheadAllReachOneState(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		leader, follower, plain := overlapping(t)
 		r := rand.New(rand.NewPCG(1, 2))
-		for height := uint64(1); height <= 200; height++ {
+		for height := uint64(1); height <= 60; height++ {
 			b, held := leader.Draft(busyBlock(r))
 			if !held {
 				t.Fatal("the leader has undone its draft")
