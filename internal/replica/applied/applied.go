@@ -46,6 +46,7 @@ type Chain struct {
 	KeepFrom  uint64
 	OpenedAt  time.Time
 	Overlap   Overlap
+	Place     uint64 // It is the replica's, or 0 if it has no peers.
 	// Fetch returns once the archive holds a range of blocks. It is set before consensus starts.
 	Fetch func(archive.Range) error
 	// OnApply, if set, is told of each block and of the time that it took.
@@ -263,11 +264,17 @@ func (a *Chain) Sync() error {
 // KeepSnapshots bounds the time that a restart takes, and the room that the blocks take.
 func (a *Chain) KeepSnapshots(ctx context.Context) error {
 	worthwhile := int64(leastReplayCost)
+	var due uint64 // It is 0 until a snapshot is worthwhile.
 	a.AfterEachBlock(ctx, func() {
 		a.Prune()
-		if a.replayCost.Load() < worthwhile {
+		cost, height := a.replayCost.Load(), a.Height()
+		if cost < worthwhile {
 			return
 		}
+		if due = cmp.Or(due, nextTurn(a.Place, height)); height < due && cost < alwaysWorthwhile {
+			return
+		}
+		due = 0
 		a.replayCost.Store(0)
 		snapshot := a.Snapshot()
 		if err := a.Archive.SaveSnapshot(snapshot); err != nil {
@@ -276,6 +283,16 @@ func (a *Chain) KeepSnapshots(ctx context.Context) error {
 		worthwhile = min(max(leastReplayCost, 2*int64(len(snapshot.Encoded))), mostReplayCost)
 	})
 	return nil
+}
+
+// nextTurn is the first height from one on at which the replica in a place may take a snapshot. All replicas find one worthwhile
+// after the same block. If they all wrote it then, no majority would be free to commit the next blocks promptly.
+func nextTurn(place, height uint64) uint64 {
+	const places, apart = 5, 2
+	if place == 0 {
+		return height
+	}
+	return height + (place*apart+places*apart-height%(places*apart))%(places*apart)
 }
 
 // AfterEachBlock calls do now, and whenever the head has moved, until ctx ends. No block waits for it.

@@ -80,7 +80,10 @@ type Sender struct {
 	connected atomic.Bool
 }
 
-// NewSender makes a sender that writes something in each pulse, and gives up a connection that is silent for its patience.
+// keepAlives is how many empty frames an idle stream carries within its patience. Each wakes both ends twice, so more would cost more than the log does.
+const keepAlives = 8
+
+// NewSender makes a sender that dials again after a pulse, and gives up a connection that is silent for its patience.
 func NewSender(codec Codec, dial func(context.Context) (net.Conn, error), pulse, patience time.Duration) *Sender {
 	return &Sender{codec: codec, dial: dial, pulse: pulse, patience: patience, queue: wait.NewQueue[Envelope]()}
 }
@@ -158,7 +161,7 @@ func (s *Sender) hearPulses(conn net.Conn) error {
 
 func (s *Sender) writeFrames(ctx context.Context, conn net.Conn) error {
 	w := bufio.NewWriterSize(conn, 64<<10)
-	idle := time.NewTicker(s.pulse)
+	idle := time.NewTimer(0)
 	defer idle.Stop()
 	var scratch []byte
 	var roster place.Roster
@@ -187,6 +190,7 @@ func (s *Sender) writeFrames(ctx context.Context, conn net.Conn) error {
 		if err := cmp.Or(err, w.Flush()); err != nil {
 			return err
 		}
+		idle.Reset(max(s.pulse, s.patience/keepAlives))
 	}
 }
 
