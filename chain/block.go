@@ -136,9 +136,16 @@ func (h Header) Hash() Hash {
 
 // BodyDigest commits to a block's entries.
 func BodyDigest(entries []Entry) Hash {
-	w := make(wire.Writer, 0, bodySize(entries))
-	wire.WriteList(&w, entries, Entry.write)
-	return sha256.Sum256(w)
+	const piece = 8 << 10 // It is hashed while it is still in the processor's cache.
+	digest, w := sha256.New(), make(wire.Writer, 0, min(128*len(entries)+4, 2*piece))
+	wire.WriteList(&w, entries, func(e Entry, w *wire.Writer) {
+		if e.write(w); len(*w) >= piece {
+			digest.Write(*w)
+			*w = (*w)[:0]
+		}
+	})
+	digest.Write(w)
+	return Hash(digest.Sum(nil))
 }
 
 // Digest commits to the outcome.

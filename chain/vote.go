@@ -54,6 +54,16 @@ func (v Vote) Verify(id ID, playing Key, s Signature) bool {
 	return ed25519consensus.Verify(playing[:], v.toSign(id), s[:])
 }
 
+// SignedBy reports whether each of the tally's signatures was made by the playing key in its place. There must be at least one.
+// It is Verify for each, in less than half the time.
+func (m Tally) SignedBy(id ID, playing []Key) bool {
+	message, batch := m.Vote.toSign(id), ed25519consensus.NewPreallocatedBatchVerifier(len(m.Signers))
+	for i := range m.Signers {
+		batch.Add(playing[i][:], message, m.Signers[i].Signature[:])
+	}
+	return batch.Verify()
+}
+
 func (v Vote) toSign(id ID) []byte {
 	w := wire.Writer("kestrel vote\x00")
 	w.B32(id)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -66,8 +67,14 @@ func newMetrics() *metrics {
 
 func (m *metrics) applied(b *chain.Block, took time.Duration) {
 	m.applySeconds.Observe(took.Seconds())
-	for _, e := range b.Entries {
-		m.moves.WithLabelValues(e.Move.Kind().String()).Inc()
+	var byKind [math.MaxUint8 + 1]int
+	for i := range b.Entries {
+		byKind[b.Entries[i].Move.Kind()]++
+	}
+	for kind, moves := range byKind {
+		if moves > 0 {
+			m.moves.WithLabelValues(chain.Kind(kind).String()).Add(float64(moves))
+		}
 	}
 	m.payouts.Add(float64(len(b.Outcome.Payouts)))
 	if !b.Tick {

@@ -147,16 +147,18 @@ func checkTally(v view, used usage, m chain.Tally) (effect, chain.Reason) {
 	if reason != chain.OK {
 		return nil, reason
 	}
-	s := v.standings()
+	s, playing := v.standings(), make([]chain.Key, len(m.Signers))
 	for i, signer := range m.Signers {
-		switch seat, seated := v.seatAt(signer.Seat); {
+		seat, seated := v.seatAt(signer.Seat)
+		switch playing[i] = seat.Playing; {
 		case !seated, i > 0 && signer.Seat <= m.Signers[i-1].Seat:
 			return nil, chain.Malformed
 		case !wants(s, used, seat, given):
 			return nil, chain.Duplicate
-		case !m.Vote.Verify(v.ID(), seat.Playing, signer.Signature):
-			return nil, chain.BadSignature
 		}
+	}
+	if !m.SignedBy(v.ID(), playing) {
+		return nil, chain.BadSignature
 	}
 	return func(d *Draft) {
 		for _, signer := range m.Signers {
