@@ -130,17 +130,21 @@ func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	if l.Applied.HasKernel() {
 		blockTime = l.Now(ctx)
 	}
-	l.Applied.Lock()
-	l.pool.Record(l.HeldByMajority())
-	rules := l.Applied.Ledger
-	ration := l.Room.Ration(rules.Height()+1, rules.Period(), rules.Constants().EpochBlocks)
-	l.pool.SetRation(ration)
-	b, answers := l.pool.Build(rules, blockTime.UnixMilli(), placeLane)
-	l.Room.Spend(b.Height, ration, l.pool.RationLeft())
-	l.Applied.Unlock()
+	var answers []pool.Answer[ticket]
+	b, held := l.Applied.Draft(func(rules *ledger.Ledger) (ended ledger.Ended) {
+		l.pool.Record(l.HeldByMajority())
+		ration := l.Room.Ration(rules.Height()+1, rules.Period(), rules.Constants().EpochBlocks)
+		l.pool.SetRation(ration)
+		ended, answers = l.pool.Draft(rules, blockTime.UnixMilli(), placeLane)
+		l.Room.Spend(ended.Block.Height, ration, l.pool.RationLeft())
+		return ended
+	})
+	defer l.Applied.Release()
 	built := time.Now()
 	l.Metrics.BuildSeconds.Observe(built.Sub(start).Seconds())
-	b = offer(b)
+	if !held {
+		b = offer(b)
+	}
 	offered := time.Now()
 	data := l.pool.Rates().Prefix(applied.Proposal(b))
 
