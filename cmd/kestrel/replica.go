@@ -20,7 +20,7 @@ func (c *replicaCmd) Run(ctx context.Context) error {
 	// Most of the heap is accounts, which have no pointers, so collecting sooner costs little.
 	// But a small heap would then be collected several times in each busy block.
 	if os.Getenv("GOGC") == "" {
-		collector.Policy{LeastPercent: 50, LeastGarbage: 192 << 20, SmallHeapLimit: 896 << 20}.Keep()
+		collector.Policy{LeastPercent: 50, LeastGarbage: 192 << 20, SmallHeapLimit: 896 << 20, HugePages: true}.Keep()
 	}
 	return c.Settings.Logged(os.Stderr, func(log *slog.Logger) error { return replica.Run(ctx, c.Settings, log) })
 }
