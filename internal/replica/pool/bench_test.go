@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/collector"
 )
 
 // BenchmarkExodus has only withdrawals, from senders of whom a few are far busier than the rest.
@@ -42,6 +44,8 @@ func BenchmarkMix(b *testing.B) {
 	})
 }
 
+var asAReplica = sync.OnceFunc(collector.Policy{LeastPercent: 50, HugePages: true}.Keep)
+
 // benchmarkBlocks reports the processor time of the steps that a leader takes one after another, for each move.
 func benchmarkBlocks(b *testing.B, c chain.Constants, draw func(busy, anyone func() chain.Key) (chain.Key, chain.Move)) {
 	b.Helper()
@@ -55,6 +59,7 @@ func benchmarkBlocks(b *testing.B, c chain.Constants, draw func(busy, anyone fun
 	if err != nil {
 		b.Fatal(err)
 	}
+	asAReplica()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	spent := map[string]time.Duration{}
