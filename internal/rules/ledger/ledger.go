@@ -2,10 +2,10 @@
 // the inbox, epochs and payouts. The dispute itself is in package game.
 //
 // The ledger is a pure state machine. It changes in one way only: a Draft
-// tries moves one by one, and is then either kept (Apply) or undone (BuildAndUndo).
-// The leader drafts a block to learn which waiting moves are valid, and every
-// replica, the leader too, applies it once it is committed. A refusal leaves no
-// trace, and check.go says how the types see to that.
+// tries moves one by one, ends, and is then either kept or undone (see Ended).
+// The leader drafts a block to learn which waiting moves are valid, and the other
+// replicas draft it again from the moves that it took. They all reach one state,
+// since a refusal leaves no trace, and check.go says how the types see to that.
 //
 // A Ledger is not safe for concurrent use, and drafting and freezing count as writing.
 package ledger
@@ -114,17 +114,12 @@ func (l *Ledger) Apply(b *chain.Block) error {
 
 // Execute is Apply for a block that came without its outcome. It returns the whole block.
 func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, error) {
-	d, err := l.redraft(h, entries)
+	ended, err := l.Rehearse(h, entries)
 	if err != nil {
 		return nil, err
 	}
-	ours := d.endBlock()
-	if ours.Header != h {
-		d.rollBack()
-		return nil, fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", h.Height, h.Hash(), ours.Height, ours.Hash())
-	}
-	d.keep()
-	return ours, nil
+	ended.Keep()
+	return ended.Block, nil
 }
 
 // redraft begins a draft with the entries of a block that has been built. After an error the ledger is as it was.
