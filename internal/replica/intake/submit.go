@@ -112,7 +112,7 @@ func (in *Service) takeAnswers(all []*item, start time.Time) *api.SubmitEachResp
 }
 
 func (in *Service) open(ctx context.Context, envelopes [][]byte, usersOnly bool) (all []*item, _ error) {
-	for envelope, reason := range chain.OpenEachBy(checkSignatures, envelopes, in.Chain) {
+	for envelope, reason := range chain.OpenEach(envelopes, in.Chain) {
 		f := &item{refusal: reason}
 		if reason == chain.OK && usersOnly && envelope.Moves[0].Kind().Game() {
 			f.refusal = chain.Malformed
