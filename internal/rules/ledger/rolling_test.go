@@ -73,8 +73,8 @@ func TestPaymentsLeaveTheBucketOfStepsToCalls(t *testing.T) {
 	w := newChain(t)
 	d := w.Draft(0)
 	_, before := w.Room()
-	d.Try(w.entry(alice, chain.Transfer{To: bob, Amount: 1}))
-	d.Try(w.entry(alice, chain.Call{Allowance: 1000}))
+	_ = d.Try(w.entry(alice, chain.Transfer{To: bob, Amount: 1}))
+	_ = d.Try(w.entry(alice, chain.Call{Allowance: 1000}))
 	if _, after := w.Room(); before-after != 1000 {
 		t.Errorf("a transfer and a call of 1000 steps drew %d", before-after)
 	}
