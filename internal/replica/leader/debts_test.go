@@ -64,8 +64,11 @@ func (f *flooded) validate(d *ledger.Draft) {
 	for i := range blank.Path {
 		blank.Path[i] = merkle.Zero(trace.PageHeight + i)
 	}
-	if g := f.Game(); g != nil && len(g.Claims()) == 0 {
-		play(overlay.BlankClaim(f.Played(), g.Epoch(), trace.SealWithPage(0, blank.Page, &blank.Path)))
+	// Quick records let the flood into more epochs. A validator that claimed only the oldest would spend a window on each.
+	for i, pending := range f.Disputes() {
+		if g := pending.Game; len(g.Claims()) == 0 && (i == 0 || f.Played().Rolling()) {
+			play(overlay.BlankClaim(f.Played(), g.Epoch(), trace.SealWithPage(0, blank.Page, &blank.Path)))
+		}
 	}
 	for _, number := range f.UnpaidPages(blank.Epoch) {
 		if blank.Number = number; blank.Epoch == 1 {
@@ -149,7 +152,11 @@ func repairUnderFlood(t *testing.T, c chain.Constants, contract uint32, flood fu
 		}
 		return f.PendingTerms() == nil
 	})
+	enactedAt := f.Height()
 	f.until("the last payout of the broken guest", func() bool { return f.PaidEpoch()+1 >= f.Amended().InForce.Since })
+	if took := f.Height() - enactedAt; c.Rolling() && took > 2*c.Window {
+		t.Errorf("the last payout of the broken guest took %d blocks, with a window of %d", took, c.Window)
+	}
 	if got := f.next(topUp); got != chain.OK || f.InDebt() || f.AccountAt(2).Balance < before+owed {
 		t.Errorf("the top-up is answered %v, and the escrow then lacks %d", got, f.Lacking())
 	}
