@@ -47,6 +47,7 @@ type view interface {
 
 	Epoch(number uint64) (Epoch, bool)
 	OpenEpoch() uint64
+	openEpoch() openEpoch
 	ConfirmedEpoch() uint64
 	PaidEpoch() uint64
 	Stage() chain.Stage

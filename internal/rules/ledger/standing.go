@@ -45,8 +45,10 @@ func (l *Ledger) RecordedInputs() (start chain.StateRoot, inbox chain.Inbox) {
 
 // Stage is what the epoch before the open one waits for.
 func (l *Ledger) Stage() chain.Stage {
-	closed, _ := l.Epoch(l.OpenEpoch() - 1)
-	return closed.Stage()
+	if len(l.epochs) == 1 {
+		return chain.Resting
+	}
+	return l.epoch(l.OpenEpoch() - 1).Stage()
 }
 
 // Stage is what an epoch waits for. One that has not closed is Resting.

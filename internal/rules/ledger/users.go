@@ -34,7 +34,7 @@ func (t *terms) send(messages []chain.Message) {
 }
 
 // cost is what the move takes from its payer's ledger balance.
-func (t terms) cost() uint64 { return max(t.amount+t.fee, t.staked) - t.staked }
+func (t *terms) cost() uint64 { return max(t.amount+t.fee, t.staked) - t.staked }
 
 func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	sender, _ := v.Account(e.Sender)
