@@ -63,10 +63,20 @@ func (w *holders) drawHolding() chain.Entry {
 	source, _ := m.accountOf(chain.Holder{Key: sender, Asset: asset})
 	number := m.assetNumbers[asset]
 	units := w.near(1, 3, 7, 7, m.balances[source], m.sumOfDebts(number)+m.depositedAfter(m.paid(), number)-*m.escrowOf(number))
+	quotes := w.drawQuotes(sender, units)
+	for i := range quotes {
+		provider, _ := m.accountOf(chain.Holder{Key: quotes[i].Provider, Asset: asset})
+		quotes[i].Seller, quotes[i].Floor = pick(w.twins, source, source, quotes[i].Seller), pick(w.twins, 0, w.near(m.balances[provider]-quotes[i].Price))
+		needed := units
+		for _, debit := range m.debits(source, quotes[i].Height) {
+			needed += debit
+		}
+		quotes[i].Cover = pick(w.twins, 1<<40, w.near(needed))
+	}
 	limit := pick(w.twins, 0, 9*m.AccountFee, w.near(m.AccountFee, 2*m.AccountFee))
 	move := pick[chain.Move](w.twins,
 		chain.Pay{To: to, MaxAccountFee: limit}, chain.Pay{To: chain.Escrow}, chain.Deposit{To: to, MaxAccountFee: limit}, chain.Transfer{To: to, MaxAccountFee: limit},
-		chain.Withdraw{To: to, MaxAccountFee: limit}, chain.Withdraw{To: sender}, chain.Withdraw{To: to, Quotes: w.drawQuotes(sender, units)},
+		chain.Withdraw{To: to, MaxAccountFee: limit}, chain.Withdraw{To: sender}, chain.Withdraw{To: to, MaxAccountFee: limit, Quotes: quotes},
 		chain.Mint{To: to, MaxAccountFee: limit}, chain.Burn{}, w.drawKernelMove(), w.drawKernelMove())
 	switch call, _ := move.(chain.Call); {
 	case move.Kind() == chain.KindDeposit, chain.Recipient(move).Key == chain.Escrow && len(m.debtsIn(number)) < 3:
@@ -134,6 +144,7 @@ func TestTheModelAndTheLedgerKeepTheSameAssets(t *testing.T) {
 			seen.add("one asset is paid while another is owed", paid(abi.Accepted) && paid(statusOwed))
 			seen.add("a debt of another asset is paid", slices.ContainsFunc(o.Debts.Paid, other))
 			seen.add("a debt of another asset is written off", slices.ContainsFunc(o.Debts.WrittenOff, other))
+			seen.add("another asset is sold", slices.ContainsFunc(o.Sales, func(s chain.Sale) bool { return m.assetOf(s.To) > 0 }))
 			seen.add("another asset is refunded", slices.ContainsFunc(o.Refunds, func(r chain.Refund) bool { return m.assetOf(r.Payee) > 0 }))
 		}
 	}

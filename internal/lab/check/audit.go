@@ -136,7 +136,9 @@ func (c *checker) audit() settlements {
 			}
 		}
 		for _, sale := range o.Sales {
-			c.sell(all[sale.Epoch], sale, b.Height)
+			if c.sell(all[sale.Epoch], sale, b.Height); bank.assetOf(sale.Buyer) != bank.assetOf(sale.To) {
+				c.report(WrongSale, b.Height, "in the sale %+v, the buyer's account and the recipient's are of different assets", sale)
+			}
 		}
 		c.checkSold(all[o.Epoch], b.Height)
 		for _, won := range o.Confirmations() {

@@ -61,13 +61,17 @@ func TestTheAuditHoldsEachAssetsBooksToTheUnit(t *testing.T) {
 		height uint64
 		plant  func(b []*chain.Block)
 	}{
-		"an escrow is one unit short":         {Conservation, 1, func(b []*chain.Block) { b[0].Outcome.Books[0].Escrow-- }},
-		"an idle asset gains a unit":          {Conservation, 2, func(b []*chain.Block) { b[1].Outcome.Books[0].Escrow++ }},
-		"a changed escrow is not stated":      {Conservation, 3, func(b []*chain.Block) { b[2].Outcome.Books = nil }},
-		"a mint makes one unit more":          {WrongSupply, 1, func(b []*chain.Block) { b[0].Outcome.Books[0].Supply++ }},
-		"a mint is of another asset":          {WrongSupply, 1, func(b []*chain.Block) { b[0].Entries[0].Move = inAsset(yen, 50, chain.Mint{To: key(alice)}) }},
-		"dollars appear":                      {WrongSupply, 2, func(b []*chain.Block) { b[1].Outcome.Books[0] = chain.Books{Supply: 506, Escrow: 500} }},
-		"a deposit of dollars credits euros":  {Conservation, 1, func(b []*chain.Block) { b[0].Outcome.Messages[0].From = 0 }},
+		"an escrow is one unit short":        {Conservation, 1, func(b []*chain.Block) { b[0].Outcome.Books[0].Escrow-- }},
+		"an idle asset gains a unit":         {Conservation, 2, func(b []*chain.Block) { b[1].Outcome.Books[0].Escrow++ }},
+		"a changed escrow is not stated":     {Conservation, 3, func(b []*chain.Block) { b[2].Outcome.Books = nil }},
+		"a mint makes one unit more":         {WrongSupply, 1, func(b []*chain.Block) { b[0].Outcome.Books[0].Supply++ }},
+		"a mint is of another asset":         {WrongSupply, 1, func(b []*chain.Block) { b[0].Entries[0].Move = inAsset(yen, 50, chain.Mint{To: key(alice)}) }},
+		"dollars appear":                     {WrongSupply, 2, func(b []*chain.Block) { b[1].Outcome.Books[0] = chain.Books{Supply: 506, Escrow: 500} }},
+		"a deposit of dollars credits euros": {Conservation, 1, func(b []*chain.Block) { b[0].Outcome.Messages[0].From = 0 }},
+		"euros are bought with dollars": {WrongSale, 1, func(b []*chain.Block) {
+			b[0].Outcome.Sales = []chain.Sale{{Epoch: 1, Buyer: 0, To: 1, Amount: 30, Price: 29, Arrived: 29}}
+			b[0].Entries[2].Move = inAsset(euro, 30, chain.Withdraw{To: key(alice), Quotes: []chain.Quote{{Provider: key(alice), Price: 29}}})
+		}},
 		"euros are paid as dollars":           {WrongPayout, 3, func(b []*chain.Block) { b[2].Outcome.Payouts[0].To, b[2].Outcome.Payouts[0].Payee = 0, 0 }},
 		"euros are paid to a dollar account":  {WrongPayout, 3, func(b []*chain.Block) { b[2].Outcome.Payouts[0].Payee = 0 }},
 		"euros come from the dollars' escrow": {Conservation, 3, func(b []*chain.Block) { b[2].Outcome.Escrow, b[2].Outcome.Books = 470, nil }},

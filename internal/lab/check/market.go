@@ -50,8 +50,13 @@ func (s *sentIn) by(a chain.Account) []chain.Message {
 
 // sell admits a quoted withdrawal, at the expense of the first provider whose quote holds.
 func (m *model) sell(seller chain.Account, move chain.Withdraw, fee uint64) *breach {
-	to, known := m.accounts[move.To]
-	first := slices.IndexFunc(move.Quotes, func(q chain.Quote) bool { return m.holds(q, seller, move.Amount, fee) })
+	var sellersFee uint64
+	sum := chain.SumOf(move)
+	if !sum.Asset.IsZero() { // A price in another asset cannot pay a fee.
+		sellersFee, fee = fee, 0
+	}
+	to, known := m.accountOf(chain.Recipient(move))
+	first := slices.IndexFunc(move.Quotes, func(q chain.Quote) bool { return m.holds(q, seller, sum, fee) })
 	switch {
 	case len(move.Quotes) > mostQuotes:
 		return broke(IllegalMove, "it carries %d quotes", len(move.Quotes))
@@ -62,26 +67,30 @@ func (m *model) sell(seller chain.Account, move chain.Withdraw, fee uint64) *bre
 	case len(m.outcome.Sales) == blockSales:
 		return broke(Overfull, "the block holds its %d sales", blockSales)
 	}
-	if b := m.send(abi.Withdraw, seller, move, 0); b != nil {
+	if b := m.send(abi.Withdraw, seller, move, sellersFee); b != nil {
 		return b
 	}
 	q := move.Quotes[first]
+	buyer, _ := m.accountOf(chain.Holder{Key: q.Provider, Asset: sum.Asset})
 	sale := chain.Sale{
-		Epoch: m.open.epoch, Number: m.open.withdrawals, Buyer: m.accounts[q.Provider], To: to,
-		Amount: move.Amount, Price: q.Price, Arrived: q.Price - fee,
+		Epoch: m.open.epoch, Number: m.open.withdrawals, Buyer: buyer, To: to,
+		Amount: sum.Units, Price: q.Price, Arrived: q.Price - fee,
 	}
 	m.balances[sale.Buyer] -= sale.Price
 	m.balances[sale.To] += sale.Arrived
 	m.outcome.Fees += fee
-	m.outcome.Charges[len(m.outcome.Charges)-1] = chain.Charge{Fee: fee, Debit: sale.Price} // The seller was charged nothing.
+	if sum.Asset.IsZero() {
+		m.outcome.Charges[len(m.outcome.Charges)-1] = chain.Charge{Fee: fee, Debit: sale.Price} // The seller was charged nothing.
+	}
 	m.outcome.Sales = append(m.outcome.Sales, sale)
 	m.sales[withdrawalID{sale.Epoch, sale.Number}] = sale
 	m.open.withdrawals++
 	return nil
 }
 
-func (m *model) holds(q chain.Quote, seller chain.Account, amount, fee uint64) bool {
-	provider, known := m.accounts[q.Provider]
+func (m *model) holds(q chain.Quote, seller chain.Account, sum chain.Sum, fee uint64) bool {
+	provider, known := m.accountOf(chain.Holder{Key: q.Provider, Asset: sum.Asset})
+	amount := sum.Units
 	fits := known && q.Seller == seller && fee < q.Price && q.Price <= amount
 	fresh := m.height <= q.Expiry && q.Height > 0 && q.Height < m.height && q.Height+quoteBlocks >= m.height && m.headers[q.Height-1] == q.Block
 	return fits && fresh && within(m.balances[provider], q.Price, q.Floor) && within(q.Cover, append(m.debits(seller, q.Height), amount)...)

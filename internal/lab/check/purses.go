@@ -66,7 +66,6 @@ func (m *model) dropAccounts(key chain.Key, count int) {
 func (m *model) sourceOf(e chain.Entry) (chain.Account, *breach) {
 	kind, id := e.Move.Kind(), chain.SumOf(e.Move).Asset
 	call, _ := e.Move.(chain.Call)
-	withdrawal, _ := e.Move.(chain.Withdraw)
 	if id.IsZero() && call.Payee == (chain.Holder{}) && kind != chain.KindMint && kind != chain.KindBurn {
 		return m.accounts[e.Sender], nil
 	}
@@ -80,8 +79,6 @@ func (m *model) sourceOf(e chain.Entry) (chain.Account, *breach) {
 		return 0, broke(IllegalMove, "it names two sums, or is a call to no application")
 	case !listed || !payeeListed:
 		return 0, broke(IllegalMove, "it names an asset that is not listed")
-	case len(withdrawal.Quotes) > 0:
-		return 0, broke(IllegalMove, "only dollars have fast exits")
 	case kind == chain.KindMint:
 		return m.accounts[e.Sender], nil
 	case !exists:

@@ -144,7 +144,7 @@ func (senders spenders) add(s *opened) {
 
 // mostCost is the most that an entry can take from its sender's ledger balance.
 func (c *checker) mostCost(e chain.Entry) uint64 {
-	if chain.Quoted(e.Move) {
+	if chain.Quoted(e.Move) && chain.SumOf(e.Move).Asset.IsZero() {
 		return 0
 	}
 	var fee uint64

@@ -26,12 +26,20 @@ func (c *checker) sell(withdrawals []settlement, sale chain.Sale, height uint64)
 		return
 	case height != s.saved || !slices.ContainsFunc(s.quotes, func(q chain.Quote) bool { return q.Provider == c.keyOf(sale.Buyer) && q.Price == sale.Price }):
 		c.report(WrongSale, height, "withdrawal %d of epoch %d, saved in block %d, carried no quote for %+v", sale.Number, sale.Epoch, s.saved, sale)
-	case sale.To != s.deserve.To || sale.Amount != s.deserve.Amount || sale.Arrived != sale.Price-c.feeOfSale(sale.Epoch, s.expiry)-s.tip-s.opening:
+	case sale.To != s.deserve.To || sale.Amount != s.deserve.Amount || sale.Arrived != sale.Price-c.deducted(s, sale.Epoch):
 		c.report(WrongSale, height, "withdrawal %d of epoch %d asked for %+v with a tip of %d, but was sold as %+v", sale.Number, sale.Epoch, s.deserve, s.tip, sale)
 	case s.deserve.Status != abi.Accepted && slices.Contains(c.Note.Providers, c.keyOf(sale.Buyer)):
 		c.report(BadBuy, height, "provider %s bought withdrawal %d of epoch %d, which is not accepted", c.keyOf(sale.Buyer), sale.Number, sale.Epoch)
 	}
 	s.sold, s.sale = height, sale
+}
+
+// deducted is what a sale may keep back from the recipient. The seller of another asset pays in dollars.
+func (c *checker) deducted(s *settlement, epoch uint64) uint64 {
+	if s.asset > 0 {
+		return 0
+	}
+	return c.feeOfSale(epoch, s.expiry) + s.tip + s.opening
 }
 
 // openingsIn has what each of a block's withdrawals owes for its recipient's account, and adds the block's new accounts to a count.
