@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// FastExit is a withdrawal of dollars that is to be sold, and those who may buy it.
+// FastExit is a withdrawal that is to be sold, and those who may buy it.
 type FastExit struct {
 	Chain     chain.ID
 	Constants chain.Constants
@@ -29,6 +29,28 @@ type FastExit struct {
 	// It is 0 by default, so that the limit on tips holds. Set it to bid a fixed amount at the least, as the lab's load does. The gain
 	// was not measured, and no journal entry covers it.
 	LeastTip uint64
+
+	// InAsset takes the place of Amount if the asset is not dollars, and Seller is then the index of the sender's purse.
+	// The sender pays the fee, the tip and any account from its dollars on the ledger, and the recipient gets the whole price.
+	InAsset chain.Amount
+	// MostCostUnits then takes the place of MostCost. With 0 it is a hundredth of the amount, rounded up.
+	MostCostUnits uint64
+}
+
+// amount is the withdrawal's, in any asset.
+func (x FastExit) amount() chain.Amount {
+	if x.InAsset.Asset.IsDollars() {
+		return chain.Amount{Units: x.Amount}
+	}
+	return x.InAsset
+}
+
+// mostCost is in the withdrawal's asset, and always leaves something to arrive.
+func (x FastExit) mostCost() uint64 {
+	if a := x.InAsset; !a.Asset.IsDollars() {
+		return min(cmp.Or(x.MostCostUnits, (a.Units-1)/100+1), a.Units-1)
+	}
+	return min(min(cmp.Or(x.MostCost, DefaultMostCost(x.Amount)), x.Amount)+x.AccountFee, x.Amount-1)
 }
 
 // DefaultMostCost is 25 cents and a hundredth of the amount. A provider with the
@@ -42,6 +64,8 @@ type Terms struct {
 	Tip    uint64
 	// Least is what arrives if the worst of the quotes is taken. It is the amount to show.
 	Least uint64
+	// LeastUnits takes its place if the asset is not dollars.
+	LeastUnits uint64
 }
 
 // Unsold says why a withdrawal has not been sold so far. It is not final: until the order
@@ -78,13 +102,17 @@ const maxFailures = 5
 // waiting, that may be the one which is saved.
 func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context, Terms) (chain.Receipt, error)) (chain.Receipt, error) {
 	s := newSelling(x)
+	maxTip, err := c.mostTipFor(ctx, x)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
 	for try := 1; ; try++ {
 		rates, err := c.Rates(ctx)
 		if err != nil {
 			return chain.Receipt{}, fmt.Errorf("asking for the going rate: %w", err)
 		}
 		s.began = cmp.Or(s.began, rates.Height)
-		terms, carried := s.choose(s.gather(ctx, try), rates.Height, s.tip(rates, c.maxTip))
+		terms, carried := s.choose(s.gather(ctx, try), rates.Height, s.tip(rates, maxTip))
 		if len(carried) > 0 {
 			terms.Try, s.sent = try, true
 			receipt, err := send(ctx, terms)
@@ -104,6 +132,29 @@ func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context
 			return chain.Receipt{}, ctx.Err()
 		}
 	}
+}
+
+// mostTipFor is the client's limit, as far as the seller of another asset has the dollars. It is an *Unsold if those do not even pay the fee.
+func (c *Client) mostTipFor(ctx context.Context, x FastExit) (uint64, error) {
+	if x.InAsset.Asset.IsDollars() {
+		return c.maxTip, nil
+	}
+	var seller chain.Key
+	purse, err := c.AccountAt(ctx, x.Seller)
+	if err := cmp.Or(err, seller.UnmarshalText([]byte(purse.GetAccount().GetKey()))); err != nil {
+		return 0, fmt.Errorf("asking who the seller is: %w", err)
+	}
+	payer, err := c.Account(ctx, seller)
+	if err != nil {
+		return 0, fmt.Errorf("asking for the seller's dollars: %w", err)
+	}
+	balance := payer.Account.GetBalance()
+	if balance < x.Constants.MoveFee {
+		why := fmt.Sprintf("A fast exit of %s has a fee of %s, and the ledger balance is %s.", x.InAsset.Asset.Symbol, dollars(x.Constants.MoveFee), dollars(balance))
+		return 0, &Unsold{Why: []string{why}}
+	}
+	spare := balance - x.Constants.MoveFee
+	return min(c.maxTip, spare-min(spare, x.AccountFee)), nil
 }
 
 // Gather is the terms of a first try, with a given tip. It sends nothing, so it serves to
@@ -152,7 +203,6 @@ type reply struct {
 
 func newSelling(x FastExit) *selling {
 	s := &selling{FastExit: x}
-	s.MostCost = min(min(cmp.Or(x.MostCost, DefaultMostCost(x.Amount)), x.Amount)+x.AccountFee, x.Amount-1)
 	for _, p := range x.Providers {
 		s.bidders = append(s.bidders, &bidder{Provider: p})
 	}
@@ -184,7 +234,7 @@ func (s *selling) gather(ctx context.Context, try int) map[*bidder]reply {
 		if b.worthAsking() {
 			asked++
 			go func() {
-				answer, err := b.Quote(ctx, s.Chain, s.Seller, s.Amount)
+				answer, err := b.QuoteOf(ctx, s.Chain, s.Seller, s.amount().Sum())
 				arrivals <- arrival{b, reply{answer, err}}
 			}()
 		}
@@ -213,16 +263,24 @@ func (s *selling) usable(r reply, tip uint64) (chain.Quote, string) {
 		return chain.Quote{}, fmt.Sprintf("says: %.300q", r.Why)
 	}
 	q, err := r.Quote.Chain()
-	if err != nil || q.Seller != s.Seller || q.Price > s.Amount {
+	amount := s.amount()
+	if err != nil || q.Seller != s.Seller || q.Price > amount.Units {
 		return q, "gave a quote that is not for this withdrawal."
 	}
-	if arrives := s.arrives(q, tip); s.Amount-arrives > s.MostCost {
-		return q, fmt.Sprintf("would cost %s, fee and tip included, and the limit is %s.", dollars(s.Amount-arrives), dollars(s.MostCost))
+	switch cost, d := amount.Units-s.arrives(q, tip), amount.Asset; {
+	case cost <= s.mostCost():
+		return q, ""
+	case d.IsDollars():
+		return q, fmt.Sprintf("would cost %s, fee and tip included, and the limit is %s.", d.Of(cost), d.Of(s.mostCost()))
+	default:
+		return q, fmt.Sprintf("would keep %s, and the limit is %s.", d.Of(cost), d.Of(s.mostCost()))
 	}
-	return q, ""
 }
 
 func (s *selling) arrives(q chain.Quote, tip uint64) uint64 {
+	if !s.InAsset.Asset.IsDollars() {
+		return q.Price
+	}
 	rest := q.Price - min(q.Price, s.Constants.MoveFee)
 	rest -= min(rest, s.AccountFee)
 	return rest - min(rest, tip)
@@ -240,7 +298,7 @@ func (s *selling) choose(replies map[*bidder]reply, height, tip uint64) (Terms, 
 			continue
 		}
 		b.quote, b.why = s.usable(r, tip)
-		if b.why == "" && !b.quote.Verify(s.Chain, s.Amount) {
+		if b.why == "" && !b.quote.VerifySum(s.Chain, s.amount().Sum()) {
 			b.why = "gave a quote with a false signature."
 		}
 		// Its answer may have been late or lost, or it may have yet to see the block that funds the seller.
@@ -258,7 +316,8 @@ func (s *selling) choose(replies map[*bidder]reply, height, tip uint64) (Terms, 
 	slices.SortStableFunc(carried, byPrice)
 	terms := Terms{Tip: tip}
 	for _, b := range carried {
-		terms.Quotes, terms.Least = append(terms.Quotes, b.quote), s.arrives(b.quote, tip)
+		terms.Quotes = append(terms.Quotes, b.quote)
+		terms.Least, terms.LeastUnits = api.NewDenomination(s.InAsset.Asset).Split(s.arrives(b.quote, tip))
 	}
 	return terms, carried
 }

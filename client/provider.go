@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// maxProviderAnswer is far more than a quote or a book takes.
-const maxProviderAnswer = 16 << 10
+// maxProviderAnswer is more than a book takes that has every asset.
+const maxProviderAnswer = 256 << 10
 
 // Provider talks to one buyer of withdrawals, and tries each call once. It is
 // safe for concurrent use.
@@ -32,7 +32,16 @@ func (p *Provider) Close() { p.http.CloseIdleConnections() }
 // Quote asks for an order to buy one account's withdrawal of an amount. It checks
 // nothing, and Client.Sell is the usual way to get one.
 func (p *Provider) Quote(ctx context.Context, id chain.ID, seller chain.Account, amount uint64) (*api.QuoteResponse, error) {
-	return p.rpc.Quote(ctx, &api.QuoteRequest{Chain: id.String(), Seller: uint32(seller), Amount: amount})
+	return p.QuoteOf(ctx, id, seller, chain.Cents(amount))
+}
+
+// QuoteOf is Quote for any asset. The seller is the index of an account of that asset.
+func (p *Provider) QuoteOf(ctx context.Context, id chain.ID, seller chain.Account, sum chain.Sum) (*api.QuoteResponse, error) {
+	request := &api.QuoteRequest{Chain: id.String(), Seller: uint32(seller), Amount: sum.Cents()}
+	if !sum.Asset.IsZero() {
+		request.Asset, request.Units = sum.Asset.String(), sum.Units
+	}
+	return p.rpc.Quote(ctx, request)
 }
 
 // Book says how the provider stands.

@@ -84,19 +84,19 @@ func (c *Client) Recall(ctx context.Context, o Order) (chain.Receipt, error) {
 	return found, err
 }
 
-// SellOnce is SendOnce for a fast exit of x.Amount. It is the same payment as a plain withdrawal of
+// SellOnce is SendOnce for a fast exit of x.Amount or x.InAsset. It is the same payment as a plain withdrawal of
 // that amount, so after an *Unsold the caller may go on with SendOnce. Otherwise it ends as Sell does.
 func (c *Client) SellOnce(ctx context.Context, signer crypto.Signer, reference string, to chain.Key, x FastExit) (chain.Receipt, error) {
 	sender, err := KeyOf(signer)
 	if err != nil {
 		return chain.Receipt{}, err
 	}
-	o, err := c.PrepareOnce(ctx, sender, reference, chain.Withdraw{To: to, Amount: x.Amount})
+	o, err := c.PrepareOnce(ctx, sender, reference, chain.WithSum(chain.Withdraw{To: to}, x.amount().Sum()))
 	if err != nil {
 		return chain.Receipt{}, err
 	}
 	receipt, err := c.Sell(ctx, x, func(ctx context.Context, terms Terms) (chain.Receipt, error) {
-		o.Move = chain.Withdraw{To: to, Amount: x.Amount, Quotes: terms.Quotes, MaxAccountFee: x.AccountFee}
+		o.Move = chain.WithSum(chain.Withdraw{To: to, Quotes: terms.Quotes, MaxAccountFee: x.AccountFee}, x.amount().Sum())
 		e, err := o.Sign(signer, terms.Tip)
 		if err != nil {
 			return chain.Receipt{}, err

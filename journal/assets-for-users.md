@@ -9,13 +9,13 @@ With a second asset, each place that was missed would show a worthless unit as a
 
 ## Where money is shown
 
-This list was made first, by reading every use of those functions. Fees, tips, stakes, bonds, room and fast exits stay in dollars.
+This list was made first, by reading every use of those functions. Fees, tips, stakes, bonds and room stay in dollars.
 
 | interface | sums that can be of any asset |
 |---|---|
-| the command | the question before signing, "Sending", the overdraft warning, `status` of a move and of an account, `balance`, `feed` as text, CSV and JSON, `receipt` and `verify`, `debts`, a call's limit and its dry run, a payout's totals, notes, JSON and results |
+| the command | the question before signing, "Sending", the overdraft warning, `status` of a move and of an account, `balance`, `feed` as text, CSV and JSON, `receipt` and `verify`, `debts`, a fast exit's terms and sale, a call's limit and its dry run, a payout's totals, notes, JSON and results |
 | what the command stores | an order, the reference of an unnamed payment, the amount that `all` keeps, a row's hash in a payout's record, the earlier results, the name of a balance's receipt |
-| both clients | orders, the tip's budget and the free withdrawal, the price of a recipient's account, rows, feeds and their verdicts, credit, receipts, alarms, dry runs |
+| both clients | orders, the tip's budget and the free withdrawal, the price of a recipient's account, rows, quotes and their limits, feeds and their verdicts, credit, receipts, alarms, dry runs |
 | the wallet page | both balances, the form with its sign, button and "All", the preview's problems and warnings, the review, the history, stored entries and what counts as the same move, a call's limit and dry run, play money |
 | the explorer | a move, a withdrawal, an account with its withdrawals and events, an application's holdings |
 
@@ -45,6 +45,9 @@ More decimals also make more cells doubtful: with eight, `1,2345` may be one amo
 
 **The wallet page is about one asset from its loading on.** Switching in place would leave four loops with answers for the old asset, and a typed amount with new decimals. A reload has none of those races, and the page already survives one at any moment.
 Its list of orders is shared, so a move in euros goes on being sent from the page for dollars, and stays in sight there.
+
+**A fast exit of another asset gives up at most 1% by default.** For dollars the limit has 25 cents more, and no client knows what those are worth in another asset. So a provider's flat fee can make a small sale too dear until the user raises the limit.
+Its fee and tip are dollars, so the tip is held to what the seller has. A seller with none is told so before any provider is asked, and can go the free way.
 
 **Each client checks that an answer names the asset that it asked for.** A node that ignores the field answers in dollars.
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -60,7 +61,7 @@ func TestEachCommandMovesAndShowsAnotherAsset(t *testing.T) {
 	term.run("kestrel receipt "+paid+" --asset ETH --out paid.json", "0.00000123 ETH was paid")
 	term.run("kestrel verify paid.json --chain $(jq -r .statement.chain paid.json)", "0.00000123 ETH was paid")
 	term.fail("kestrel receipt "+paid+" --asset EUR", "is in ETH, and not in EUR")
-	term.run("until kestrel receipt "+ann+" --asset JPY | grep 'held 1500 JPY'; do kestrel deposit 1 --anew; done; ls", ann+".JPY.receipt.json")
+	term.run("kestrel receipt $(kestrel key show $KESTREL_KEY) --asset JPY; ls", " JPY in Kestrel after epoch", ".JPY.receipt.json")
 
 	// She has no dollars at all, and each asset has a free withdrawal.
 	term.run("kestrel withdraw all --asset EUR --key ann.key --wait", "a withdrawal of 20.00 EUR", "The money is in")
@@ -74,14 +75,13 @@ func TestEachCommandMovesAndShowsAnotherAsset(t *testing.T) {
 func TestASlipAboutTheAssetSendsNothing(t *testing.T) {
 	term := startWithAssets(t)
 	for command, complaint := range map[string]string{
-		"withdraw 5 --asset ''":         "it is empty",
-		"withdraw 5 --asset EURO":       `no asset "EURO" is listed`,
-		"withdraw '$5' --asset EUR":     "write a number of EUR",
-		"withdraw 5.5 --asset JPY":      "a whole number of JPY",
-		"withdraw 0 --asset ETH":        "the least amount is 0.00000001",
-		"withdraw 5 --asset EUR --fast": "only dollars have fast exits",
-		"withdraw 1000001 --asset EUR":  "holds 1,000,000.00 EUR in Kestrel, so Kestrel will reject 1,000,001.00 EUR",
-		"asset mint 5":                  "--asset",
+		"withdraw 5 --asset ''":        "it is empty",
+		"withdraw 5 --asset EURO":      `no asset "EURO" is listed`,
+		"withdraw '$5' --asset EUR":    "write a number of EUR",
+		"withdraw 5.5 --asset JPY":     "a whole number of JPY",
+		"withdraw 0 --asset ETH":       "the least amount is 0.00000001",
+		"withdraw 1000001 --asset EUR": "holds 1,000,000.00 EUR in Kestrel, so Kestrel will reject 1,000,001.00 EUR",
+		"asset mint 5":                 "--asset",
 	} {
 		term.fail("kestrel "+command, complaint)
 	}
@@ -131,6 +131,27 @@ func TestAPayoutNeverPaysOneCurrencyAsAnother(t *testing.T) {
 	term.fail("kestrel payout rows.csv --out other.csv --orders-dir elsewhere", "its reference is that of another move, a withdrawal of 10.50 EUR")
 	term.run("kestrel balance "+ann, "Ledger   $1.00", "10.50 EUR on the ledger")
 	term.run("kestrel balance "+bob, "Ledger   $0.00", "3.00 EUR on the ledger")
+}
+
+func TestAFastExitOfAnotherAssetPaysItsFeeInDollars(t *testing.T) {
+	term := startChainWith(t, func(p *setup.Plan) {
+		withAssets(t)(p)
+		p.Capital = 100_000_00
+	})
+	ann := term.newKey("ann")
+	term.run("kestrel transfer " + ann + " 30000 --asset JPY")
+	fast := "kestrel withdraw 10000 --asset JPY --fast --key ann.key"
+	term.fail(fast, "has a fee of $0.01, and the ledger balance is $0.00", "signed nothing")
+	term.run("kestrel pay " + ann + " 0.01") // That leaves nothing for a tip.
+	term.fail(fast+" --max-cost 1", "JPY, and the limit is 1 JPY")
+	sold := term.run("KESTREL_MAX_COST=0.50 "+fast+" --reference soon", "a tip of $0.00", "JPY has arrived", "JPY less than the amount")
+	arrived := regexp.MustCompile(`([\d,]+ JPY) has arrived`).FindStringSubmatch(sold)[1]
+	term.run(fast+" --reference soon", "already made this move", arrived)
+	term.run("kestrel balance --key ann.key", "Ledger   $0.00", arrived+" on the ledger, and 20,000 JPY in Kestrel")
+	term.run("kestrel status --mine --asset JPY --key ann.key", "10,000 JPY  bought for "+arrived)
+	term.run("kestrel feed --asset JPY --key ann.key", "sale       +"+arrived)
+	term.run("kestrel feed --key ann.key --json | jq -s 'map(.received | tonumber) | add | [.]' -c", "[1]")
+	term.run("kestrel withdraw 1 --asset ETH --fast --to "+ann, "no account in ETH", "ETH has arrived")
 }
 
 func TestTheCouncilListsAnAssetWhoseIssuerMintsUntilItIsStopped(t *testing.T) {

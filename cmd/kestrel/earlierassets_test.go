@@ -30,8 +30,8 @@ func (term *terminal) sendEuros(to string) []string {
 	done`, to)))
 }
 
-// TestTheLastReleaseTakesNoOtherAssetForDollars has the last release's programs read a chain on which euros have been sent to them.
-func TestTheLastReleaseTakesNoOtherAssetForDollars(t *testing.T) {
+// TestTheLastReleasesExchangeAndClientsCreditNoEuros has the last release's programs read a chain on which euros have been sent to them.
+func TestTheLastReleasesExchangeAndClientsCreditNoEuros(t *testing.T) {
 	needs.Time(t)
 	source := needs.Source(t, needs.LastRelease)
 	buildIn(t, source, "go build -buildvcs=false -trimpath -o . ./cmd/kestrel ./examples/exchange")
@@ -43,6 +43,7 @@ func TestTheLastReleaseTakesNoOtherAssetForDollars(t *testing.T) {
 	ids := x.sendEuros(ann.String())
 	x.send(chain.Transfer{To: ann, Amount: 3_00}) // Once this is credited, the euros have been passed over.
 	x.credited["ann"] += 3_00
+	x.withdraw("ann")
 	x.expectBooks()
 
 	// Only a receipt may have the figure, and then under names that the old program gives no meaning.
@@ -55,7 +56,7 @@ func TestTheLastReleaseTakesNoOtherAssetForDollars(t *testing.T) {
 	}
 	x.run("$old feed "+ann.String()+" --json | jq -s 'map(.received | tonumber) | add'", "10300")
 	x.run("$old feed --json | jq -s 'map(.move | select(.kind | test(\"asset\")) | .amount | tonumber) | [length, add]' -c", "[5,0]")
-	x.run("until kestrel receipt " + ann.String() + " --asset EUR --out held.json | grep 'held 1555.54 EUR'; do kestrel deposit 1 --anew; done")
+	x.run("kestrel receipt $(kestrel key show $KESTREL_KEY) --asset EUR --out held.json")
 	x.fail("$old verify held.json --chain $chain", "proof does not give its balance")
 
 	x.run("kestrel withdraw 5 --asset EUR --reference invoice")

@@ -16,7 +16,7 @@ func openWithAssets(t *testing.T) (_ *terminal, _ browser, site string) {
 	program := needs.Program(t, "chromium")
 	term := startChainWith(t, func(p *setup.Plan) {
 		withAssets(t)(p)
-		p.Faucet = playMoney
+		p.Faucet, p.Capital = playMoney, 100_000_00
 	})
 	return term, openBrowser(term, program), client.URL(term.chain.Watchers[0].API)
 }
@@ -49,15 +49,26 @@ func TestTheWalletPageMovesAnotherAssetForAUserWhoHasNoDollars(t *testing.T) {
 	b.fill("withdraw", "701", "")
 	b.see(`This is an overdraft\. You hold 700 JPY`)
 	b.press("#all")
-	b.see(`You get\s+700 JPY`, `Fee, from your ledger balance\s+None`)
-	b.lacks("Fast")
+	b.see(`You get\s+700 JPY`, `Fee, from your ledger balance\s+None`, `Fast\s+Not now[^]*has a fee of \$0\.01`)
 	b.sign("Withdraw 700 JPY")
 	b.see("700 JPY reached your ledger balance", `On the ledger\s+1,700 JPY`)
 	b.lacks(`\$(7|10|17)\.00`)
 	b.onBothScreens("wallet-yen")
 
+	term.run("kestrel pay " + me + " 0.05; kestrel transfer " + me + " 5000 --asset JPY")
+	b.fill("withdraw", "5000", "")
+	b.press("[value=fast]")
+	b.see(`Fees, from the amount\s+at most \d+ JPY`, `Fee, from your ledger balance\s+\$0\.01`, `Tip, from your ledger balance\s+\$0\.01`, `at least 4,9\d\d JPY`)
+	b.shoot("wallet-yen-fast")
+	b.sign("Withdraw 5,000 JPY fast")
+	b.see(`4,9\d\d JPY reached your ledger balance at .*Fees took \d+ JPY`, `fee \$0\.02`)
+	b.visit(site + "/#/find/" + term.run("kestrel status "+me+" --asset JPY --json | jq -r '.withdrawals[0].id'"))
+	b.see(`4,9\d\d JPY arrived, from a buyer`)
+	b.lacks(`\$`)
+
+	b.visit(site + "/wallet?asset=jpy")
 	b.choose("#asset", "Dollars")
-	b.see(`On the ledger\s+\$0\.00`, "You also have an account in JPY")
+	b.see(`On the ledger\s+\$0\.03`, "You also have an account in JPY")
 	b.visit(site + "/wallet?asset=YEN")
 	b.see(`No asset "YEN" is listed`)
 	b.lacks("On the ledger")

@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -25,7 +26,7 @@ type withdrawCmd struct {
 	Fast bool `help:"Sell it to the provider who quotes the best price, and have the money in the next block."`
 
 	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for quotes. By default, ${default}."`
-	MaxCost   uint64   `type:"amount" placeholder:"DOLLARS" help:"The most that --fast gives up, fee and tip included, besides the price of a new account. By default 0.25 and 1% of the amount."`
+	MaxCost   *amount  `placeholder:"AMOUNT" help:"The most that --fast gives up, fee and tip included, besides the price of a new account. By default 0.25 and 1% of the amount. With --asset it is the provider's share alone, by default 1%, and its variable is not read."`
 	assetFlag
 	recipientFlags
 	feeFlag
@@ -35,10 +36,27 @@ type withdrawCmd struct {
 func (c *withdrawCmd) all() bool { return trimmed(string(c.Amount)) == "all" }
 
 func (c *withdrawCmd) Validate() error {
+	if c.MaxCost != nil {
+		if err := c.check(*c.MaxCost); err != nil {
+			return fmt.Errorf("--max-cost: %w", err)
+		}
+	}
 	if c.all() {
 		return nil
 	}
 	return c.check(c.Amount)
+}
+
+// mostCost is 0 for the default. A limit in the environment is meant for dollars.
+func (c *withdrawCmd) mostCost(typed *kong.Context, d chain.Denomination) (uint64, error) {
+	if c.MaxCost == nil || !d.IsDollars() && !onLine(typed, "max-cost") {
+		return 0, nil
+	}
+	most, err := c.MaxCost.positive(d)
+	if err != nil {
+		return 0, fmt.Errorf("--max-cost: %w", err)
+	}
+	return most.Units, nil
 }
 
 // sum is 0 only if the account has nothing to withdraw.
@@ -46,8 +64,6 @@ func (c *withdrawCmd) sum(ctx context.Context, w *wallet.Wallet) (chain.Sum, err
 	switch err := c.useAsset(ctx, w); {
 	case err != nil:
 		return chain.Sum{}, fmt.Errorf("this run sent nothing: %w", err)
-	case c.Fast && !w.Asset.IsDollars():
-		return chain.Sum{}, errors.New("only dollars have fast exits; leave out --fast, and KESTREL_FAST")
 	case !c.all():
 		return c.Amount.positive(w.Asset)
 	}
@@ -55,7 +71,7 @@ func (c *withdrawCmd) sum(ctx context.Context, w *wallet.Wallet) (chain.Sum, err
 	return w.Asset.Of(units).Sum(), err
 }
 
-func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+func (c *withdrawCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wallet) error {
 	w.FeeFromKestrel = c.FeeFromKestrel
 	to, err := c.orOwn(c.To)
 	if err != nil {
@@ -76,5 +92,9 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
-	return w.WithdrawFast(ctx, move, dialEach(c.Providers, client.DialProvider, trust, client.WithChainOf(w.Ledger)), c.MaxCost, c.Wait)
+	mostCost, err := c.mostCost(typed, w.Asset)
+	if err != nil {
+		return err
+	}
+	return w.WithdrawFast(ctx, move, dialEach(c.Providers, client.DialProvider, trust, client.WithChainOf(w.Ledger)), mostCost, c.Wait)
 }

@@ -51,6 +51,8 @@ type Layout struct {
 
 	// These are each provider's settings of those names.
 	ApprovedGuests, ApprovedConstants []string
+	// ProviderAssets is each provider's setting assets.
+	ProviderAssets []string
 	// WithoutUplink is the operator's statement that no three replicas share an uplink, so that they need no beacon.
 	WithoutUplink bool
 	// Credentials are the replicas'. Without them, the replicas' operators bring their own.
@@ -129,7 +131,10 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 		w.writeDaemon(d, watcher.Config{Listen: listenAddr(d.API), Watching: w.watching(i, d), WalletConfig: w.wallet()})
 	}
 	for i, d := range w.daemons.Providers {
-		w.writeDaemon(d, watcher.ProviderConfig{Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d), ApprovedGuests: l.ApprovedGuests, ApprovedConstants: l.ApprovedConstants})
+		w.writeDaemon(d, watcher.ProviderConfig{
+			Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d),
+			ApprovedGuests: l.ApprovedGuests, ApprovedConstants: l.ApprovedConstants, Assets: l.ProviderAssets,
+		})
 	}
 	for file, secret := range l.Secrets {
 		w.note(client.WriteKey(filepath.Join(dir, file), secret))

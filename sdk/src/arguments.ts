@@ -46,7 +46,7 @@ export function checkKeys(what: string, given: object, known: string[]) {
 }
 
 /** A program may give one object of these to all its calls. None of them says what a move is, so a call that ignores one loses nothing. */
-const SHARED_OPTIONS = ['signal', 'maxTip', 'least', 'onBid', 'onChange', 'onError', 'onProgress'];
+const SHARED_OPTIONS = ['signal', 'maxTip', 'least', 'leastUnits', 'onBid', 'onChange', 'onError', 'onProgress'];
 
 /** Throws for an unknown option, and for a reference unless the payment is going to have one. */
 export function checkOptions(options: object, named = false) {

@@ -4,7 +4,7 @@
 import { Code, ConnectError } from '@connectrpc/connect';
 
 import type { Denominated } from './amount.js';
-import type { Event } from './schema.js';
+import type { Event, Sale } from './schema.js';
 
 /** The money of a move: so many cents, or so many units of the asset with an id. */
 export type Sum = { amount: bigint; asset?: undefined; units?: undefined } | { amount?: undefined; asset: string; units: bigint };
@@ -12,6 +12,12 @@ export type Sum = { amount: bigint; asset?: undefined; units?: undefined } | { a
 /** Gives the fields of a move for some units of an asset, or of dollars: `{ kind: 'pay', to, ...sumOf(units, euros) }`. */
 export const sumOf = (units: bigint, asset: Pick<Denominated, 'id'> | undefined): Sum =>
   asset?.id ? { asset: asset.id, units } : { amount: units };
+
+/** Takes anything but an object for cents. */
+export const asSum = (sum: bigint | Sum): Sum => (typeof sum === 'object' && sum ? sum : { amount: sum });
+
+/** Gives what the recipient of a sold withdrawal got, in its own asset. */
+export const arrivedOf = (sale: Sale): bigint => (sale.asset ? sale.arrivedUnits : sale.arrived);
 
 /** Gives the money of a move, a withdrawal or a payout, in its own asset. */
 export const unitsOf = (of: { asset?: unknown; amount?: bigint; units?: bigint }): bigint => (of.asset ? of.units : of.amount) ?? 0n;

@@ -4,7 +4,7 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 
 import { Applications } from './applications.js';
 import { checkBigints, checkOptions, checkRequest } from './arguments.js';
-import { checkAsset, isNamed as isAssetNamed, plainKind } from './asset.js';
+import { asSum, checkAsset, isNamed as isAssetNamed, plainKind, unitsOf, type Sum } from './asset.js';
 import { submitInParts } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, payerOf, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
@@ -81,7 +81,9 @@ export interface SendOptions extends CallOptions {
 export interface SellOptions extends CallOptions {
   /** The least that may arrive. Pass what the user was shown. By default it is the amount, less 25 cents and a hundredth of it. */
   least?: bigint;
-  /** The most to tip, in cents. The tip comes out of the price. */
+  /** It takes the place of `least` if the asset is not dollars. By default it is the units, less a hundredth of them. */
+  leastUnits?: bigint;
+  /** The most to tip, in cents. The tip comes out of the price, or for another asset out of the sender's dollars on the ledger. */
   maxTip?: bigint;
 }
 
@@ -98,6 +100,8 @@ export interface Saved {
 export interface Sold extends Saved {
   /** What the recipient has been paid. It is left out only if the same order was also sent the free way, and that copy came first. */
   arrived?: bigint;
+  /** It takes the place of `arrived` if the asset is not dollars. */
+  arrivedUnits?: bigint;
 }
 
 /**
@@ -298,9 +302,13 @@ export class Client {
   }
 
   /** Is `sendOnce` for a fast withdrawal. That is the same payment as a plain one, so `sendOnce` may follow an Unsold. */
-  async sellOnce(signer: Signer, reference: string, to: string, amount: bigint, options: SellOptions = {}): Promise<Sold> {
+  async sellOnce(signer: Signer, reference: string, to: string, sum: bigint | Sum, options: SellOptions = {}): Promise<Sold> {
     checkOptions(options);
-    return this.sell(signer, await this.prepare(signer.address, { kind: 'withdraw', to, amount }, { ...options, reference }), options);
+    return this.sell(
+      signer,
+      await this.prepare(signer.address, { ...asSum(sum), kind: 'withdraw', to }, { ...options, reference }),
+      options,
+    );
   }
 
   /**
@@ -509,8 +517,8 @@ export class Client {
   }
 
   /** Gives the terms on which an address could sell a withdrawal now, or throws an Unsold. It sends nothing, so it serves to show a price. */
-  async quote(sender: string, amount: bigint, options: SellOptions = {}): Promise<Terms> {
-    const [selling, rates] = await Promise.all([this.#startSelling(sender, amount, options, true), this.ledger.rates({}, options)]);
+  async quote(sender: string, sum: bigint | Sum, options: SellOptions = {}): Promise<Terms> {
+    const [selling, rates] = await Promise.all([this.#startSelling(sender, asSum(sum), options, true), this.ledger.rates({}, options)]);
     const terms = await selling.nextTerms(rates, options.signal);
     if (!terms) throw selling.unsold();
     return terms;
@@ -525,9 +533,8 @@ export class Client {
     checkOptions(options, isNamed(order));
     const { id, sender, move } = order;
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
-    if (move.asset !== undefined) throw new RangeError('only dollars have fast exits; send it with sendOrder');
     this.#keepTo(order);
-    const selling = await this.#startSelling(sender, move.amount, options, false, move.maxAccountFee);
+    const selling = await this.#startSelling(sender, move, options, false, move.maxAccountFee);
     order = await this.#asOf(await this.ledger.status({}, options), order, options);
     let sold = false;
     for (; ; await pause(this.#replicas.blockMs / 2, options.signal)) {
@@ -546,22 +553,24 @@ export class Client {
     if (!found && sold) throw new Error(`move ${id} is said to be saved, but no block holds it`);
     if (!found && height >= order.expiry) await this.confirmExpired(order, options);
     if (!found) throw height >= order.expiry ? new Refusal('expired', order) : selling.unsold(order.expiry);
-    return { ...saved(order, { ...found, height: found.saved!.height }), arrived: found.withdrawal?.sale?.arrived };
+    const [made, sale] = [saved(order, { ...found, height: found.saved!.height }), found.withdrawal?.sale];
+    return move.asset ? { ...made, arrivedUnits: sale?.arrivedUnits } : { ...made, arrived: sale?.arrived };
   }
 
-  async #startSelling(sender: string, amount: bigint, options: SellOptions, patient = false, accountFee = 0n): Promise<Selling> {
-    checkBigints({ amount: amount ?? null, least: options.least, maxTip: options.maxTip });
+  async #startSelling(sender: string, sum: Sum, options: SellOptions, patient = false, accountFee = 0n): Promise<Selling> {
+    const { least, leastUnits, maxTip = DEFAULT_MAX_TIP } = options;
+    checkBigints({ amount: (sum.asset ? sum.units : sum.amount) ?? null, least, leastUnits, maxTip });
+    if ((sum.asset ? least : leastUnits) !== undefined)
+      throw new RangeError('least is cents, and another asset takes leastUnits in its place');
     const [{ chain, constants }, { account }] = await Promise.all([
       this.ledger.status({}, options),
       this.ledger.account({ by: { case: 'key', value: sender } }, options),
     ]);
     if (!account) throw new Error(`${sender} has no account`);
-    const { least, maxTip = DEFAULT_MAX_TIP } = options;
-    return new Selling(
-      { chain, constants: constants!, seller: account.index, amount, least, accountFee, maxTip },
-      this.#providers,
-      patient,
-    );
+    const source = sum.asset ? await this.account(sender, sum.asset, { signal: options.signal }) : account;
+    if (!source) throw new Error(`${sender} has no account in that asset`);
+    const sold = { seller: source.index, asset: source.asset, amount: unitsOf(sum), least: least ?? leastUnits };
+    return new Selling({ chain, constants: constants!, ...sold, cents: account.balance, accountFee, maxTip }, this.#providers, patient);
   }
 
   /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage changes, or it is overdue or put back. */

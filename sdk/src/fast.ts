@@ -3,10 +3,11 @@
 import { ConnectError, type Client as Rpc } from '@connectrpc/connect';
 
 import { goingRate } from './bid.js';
-import { formatDollars as dollars } from './amount.js';
+import { formatAmount, formatDollars, type Denominated } from './amount.js';
+import { sumOf } from './asset.js';
 import type { Constants, RatesResponse } from './schema.js';
 import type { Provider, Quote, QuoteResponse } from './gen/provider_pb.js';
-import { MAX_QUOTES, verifyQuote } from './quote.js';
+import { MAX_QUOTES, priceOf, verifyQuote } from './quote.js';
 
 /** How often one provider may fail one withdrawal before it is asked no more. An honest one fails now and then. */
 const MAX_FAILURES = 5;
@@ -26,6 +27,8 @@ export interface Terms {
    * better ones may be bait, and a user who had been shown their price could not then turn to an honest provider.
    */
   least: bigint;
+  /** It takes the place of `least`, which is then 0n, if the asset is not dollars. */
+  leastUnits?: bigint;
 }
 
 /**
@@ -59,8 +62,12 @@ export interface Exit {
   constants: Constants;
   /** The index of its sender. */
   seller: number;
+  /** Unless it is dollars. The seller is then a purse, `amount` and `least` are its units, and the recipient gets the whole price. */
+  asset?: Denominated;
+  /** The sender's dollars on the ledger, which then pay the fee, the tip and any account. */
+  cents?: bigint;
   amount: bigint;
-  /** No quote is carried under which less would arrive. By default that is the amount, less 25 cents and a hundredth of it. */
+  /** No quote is carried under which less would arrive. By default that is the amount, less a hundredth of it and any 25 cents. */
   least?: bigint;
   /** The most that the recipient's account may take out of the price. */
   accountFee: bigint;
@@ -98,30 +105,46 @@ export class Selling {
     this.#bidders = providers.map((provider) => ({ provider, failures: 0, strikes: 0, why: '', hopeful: false }));
   }
 
+  get #maxTip(): bigint {
+    const { asset, cents = 0n, constants, accountFee, maxTip } = this.exit;
+    const spare = cents - constants.moveFee - accountFee;
+    return !asset || spare > maxTip ? maxTip : spare > 0n ? spare : 0n;
+  }
+
+  /** Says why no provider is asked, if the seller of another asset cannot pay the fee. */
+  get #unaffordable(): string | undefined {
+    const { asset, cents = 0n, constants } = this.exit;
+    if (!asset || cents >= constants.moveFee) return undefined;
+    return `A fast exit of ${asset.symbol} has a fee of ${formatDollars(constants.moveFee)}, and the ledger balance is ${formatDollars(cents)}.`;
+  }
+
   /**
    * Asks for quotes, and picks those to carry, if any. The providers that have failed least go in, however cheap the
    * others are, so bait can waste only a few tries. It tips a cent above the going rate, since it bids for one block only.
    */
   async nextTerms(rates: RatesResponse, signal?: AbortSignal): Promise<Terms | undefined> {
+    if (this.#unaffordable) return undefined;
     const going = goingRate(rates, 'withdraw');
     const rate = this.#outbid && rates.urgentSlot > going ? rates.urgentSlot : going;
-    const tip = rate < this.exit.maxTip ? rate + 1n : this.exit.maxTip;
+    const tip = rate < this.#maxTip ? rate + 1n : this.#maxTip;
     this.#began ||= rates.height;
     const asked = this.#bidders.filter((b) => b.strikes < MAX_FAILURES);
     await this.#gather(asked, signal);
 
     const quoting = asked.filter((b) => this.#judge(b, tip, rates.height));
-    const byPrice = (a: Bidder, b: Bidder) => Number(b.reply!.quote!.price - a.reply!.quote!.price);
+    const byPrice = (a: Bidder, b: Bidder) => Number(priceOf(b.reply!.quote!) - priceOf(a.reply!.quote!));
     const worst = quoting.sort(byPrice).at(-1)?.reply!.quote;
     quoting.sort((a, b) => a.failures - b.failures);
     this.#carried = quoting.slice(0, MAX_QUOTES).sort(byPrice);
-    return worst && { quotes: this.#carried.map((b) => b.reply!.quote!), tip, least: this.#arrives(worst, tip) };
+    if (!worst) return undefined;
+    const [quotes, least] = [this.#carried.map((b) => b.reply!.quote!), this.#arrives(worst, tip)];
+    return this.exit.asset ? { quotes, tip, least: 0n, leastUnits: least } : { quotes, tip, least };
   }
 
   // A provider that hangs must not hold up the withdrawal, and one that is quick with bait must not shut the others out.
   // So once any gives a quote, the rest have a quarter of a block time more, and twice as long with each try.
   async #gather(asked: Bidder[], signal?: AbortSignal) {
-    const { chain, constants, seller, amount } = this.exit;
+    const { chain, constants, seller, asset, amount } = this.exit;
     const blockMs = Number(constants.blockTimeNs / 1_000_000n);
     const graceMs = Math.max(blockMs / 4, 50) * 2 ** Math.min(this.#tries++, MAX_FAILURES);
     const slow = new AbortController();
@@ -129,7 +152,7 @@ export class Selling {
     let grace: ReturnType<typeof setTimeout> | undefined;
     const ask = async (b: Bidder) => {
       try {
-        b.reply = await b.provider.rpc.quote({ chain, seller, amount }, options);
+        b.reply = await b.provider.rpc.quote({ chain, seller, ...sumOf(amount, asset) }, options);
         if (b.reply.quote && !this.patient) grace ??= setTimeout(() => slow.abort('it was slower than the others'), graceMs);
       } catch (error) {
         b.reply = undefined;
@@ -160,14 +183,18 @@ export class Selling {
   }
 
   #fault(q: Quote, tip: bigint): string {
-    const { chain, seller, amount, accountFee, least = amount - 25n - amount / 100n - accountFee } = this.exit;
-    if (q.seller !== seller || q.price > amount || !verifyQuote(q, chain, amount)) return 'gave a false quote.';
+    const { chain, seller, asset, amount, accountFee } = this.exit;
+    const least = this.exit.least ?? amount - (asset ? (amount + 99n) / 100n : 25n + amount / 100n + accountFee);
+    if (q.seller !== seller || priceOf(q) > amount || !verifyQuote(q, chain, sumOf(amount, asset))) return 'gave a false quote.';
     const arrives = this.#arrives(q, tip);
     if (arrives <= 0n) return 'would leave nothing, after the fee and the tip.';
-    return arrives < least ? `would leave ${dollars(arrives)} after the fee and the tip, which is less than ${dollars(least)}.` : '';
+    return arrives < least
+      ? `would leave ${formatAmount(arrives, asset)} after ${asset ? 'its fee' : 'the fee and the tip'}, which is less than ${formatAmount(least, asset)}.`
+      : '';
   }
 
   #arrives(q: Quote, tip: bigint): bigint {
+    if (this.exit.asset) return priceOf(q);
     return q.price - this.exit.constants.moveFee - tip - this.exit.accountFee;
   }
 
@@ -187,6 +214,7 @@ export class Selling {
   }
 
   unsold(expiry?: bigint): Unsold {
+    if (this.#unaffordable) return new Unsold([this.#unaffordable], false, expiry);
     const why = this.#bidders.map((b) => `${b.provider.address} ${b.why}`);
     return new Unsold(why, why.length > 0 && this.#bidders.every((b) => b.reply?.overdraft && b.reply.height >= this.#began), expiry);
   }

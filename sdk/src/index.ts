@@ -4,7 +4,7 @@ export { ESCROW, formatAddress, parseAddress } from './address.js';
 export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
 export { formatAmount, formatDollars, parseAmount, parseDollars, plainAmount, type Denominated } from './amount.js';
 export { allowanceAfter, dataOf, wordsOf, type Applications, type Outcome, type PlannedCall } from './applications.js';
-export { heldOf, plainKind, receivedOf, sentOf, sumOf, unitsOf, type Sum } from './asset.js';
+export { arrivedOf, heldOf, plainKind, receivedOf, sentOf, sumOf, unitsOf, type Sum } from './asset.js';
 export { MAX_BATCH } from './batch.js';
 export { accountFeeLimit, chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';
 export {

@@ -21,6 +21,8 @@ import {
   payout,
   Stage,
   sumOf,
+  Unsold,
+  verifyQuote,
   verifyReceipt,
 } from '@kestrel-bridge/client';
 
@@ -66,7 +68,7 @@ test('a devnet with euros', { timeout: 600_000 }, async (t) => {
     const key = Key.generate();
     await client.sendOnce(issuer, 'gift', { kind: 'transfer', to: key.address, ...of('9'), maxAccountFee });
     const order = Order.parse(JSON.stringify(await client.prepare(key.address, { kind: 'withdraw', to: key.address, ...of('4') })));
-    await assert.rejects(client.sell(key, order), /only dollars/);
+    await assert.rejects(client.sell(key, order), /has a fee of \$0\.01/);
     const { id } = await client.sendOrder(key, order);
     assert.equal((await client.awaitWithdrawal(id)).stage, Stage.PAID);
     const purse = await client.account(key.address, 'EUR');
@@ -80,6 +82,23 @@ test('a devnet with euros', { timeout: 600_000 }, async (t) => {
       receipt = await gatherReceipt(nodes, { account: key.address, asset: euros.id }).catch(() => undefined);
     }
     assert.throws(() => verifyReceipt({ ...receipt, proof: undefined }, nodes.chain), { reason: 'proof' });
+  });
+
+  await t.test('sells them once, for no less than was shown', async () => {
+    const [to, sum] = [issuer.address, of('100')];
+    let terms;
+    for (; !terms; await sleep(100)) terms = await client.quote(to, sum).catch(() => undefined); // The provider may not yet be buying.
+    assert.ok(terms.least === 0n && terms.leastUnits >= 99_00n && terms.quotes[0].price === 0n);
+    assert.deepEqual(
+      [sum, 100_00n].map((sold) => verifyQuote(terms.quotes[0], nodes.chain, sold)),
+      [true, false],
+    );
+    await assert.rejects(client.sellOnce(issuer, 'soon', to, sum, { least: 99_00n }), /leastUnits/);
+    await assert.rejects(client.sellOnce(issuer, 'soon', to, sum, { leastUnits: 100_00n }), /less than 100.00 EUR/);
+    const sell = () => client.sellOnce(issuer, 'soon', to, sum, { leastUnits: terms.leastUnits });
+    let sold;
+    for (; !sold; await sleep(100)) sold = await sell().catch((error) => assert.ok(error instanceof Unsold, error)); // A quote can grow stale.
+    assert.deepEqual([sold.arrived, sold.arrivedUnits, await sell()], [undefined, terms.leastUnits, sold]);
   });
 
   await t.test('pays rows once, in one asset, and burns', async () => {

@@ -12,7 +12,7 @@ import { startDevnet } from './start.js';
 const root = new URL('..', import.meta.url);
 
 test('deploys the swap once, buys it room, and calls it within a limit', { timeout: 300_000 }, async (t) => {
-  const { replicas, watchers, key: keyFile } = await startDevnet(t, 22401);
+  const { replicas, watchers, key: keyFile } = await startDevnet(t, 22401, '--providers', 0);
   const [client, key] = [new Client({ replicas, watchers }), Key.import(readFileSync(keyFile, 'utf8'))];
   const deployment = { kind: 'deploy', image: readFileSync(new URL('../guest/samples/swap.app', root), 'hex'), cells: 100n };
   const { id: app } = await client.sendOnce(key, 'swap-1', deployment);

@@ -10,7 +10,7 @@ import { promisify } from 'node:util';
 
 const root = new URL('..', import.meta.url);
 
-/** Builds the program, and runs a devnet with no provider until the test ends. It tries ten ports from the first. */
+/** Builds the program, and runs a devnet until the test ends. It tries ten ports from the first. */
 export async function startDevnet(t, firstPort, ...more) {
   const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
   await promisify(execFile)('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
@@ -21,7 +21,7 @@ export async function startDevnet(t, firstPort, ...more) {
   });
   // If a port is taken, the devnet ends at once, and others are tried.
   for (let port = firstPort; port < firstPort + 100 && !nodes; port += 10) {
-    const flags = ['--json', '--providers', 0, '--dir', join(dir, `${port}`), '--port', port, ...more];
+    const flags = ['--json', '--dir', join(dir, `${port}`), '--port', port, ...more];
     devnet = spawn(join(dir, 'kestrel'), ['devnet', ...flags], { stdio: ['ignore', 'pipe', 'inherit'] });
     const { value } = await createInterface(devnet.stdout)[Symbol.asyncIterator]().next();
     nodes = value && JSON.parse(value);

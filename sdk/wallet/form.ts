@@ -8,6 +8,7 @@ import {
   parseTag,
   plainAmount,
   sumOf,
+  unitsOf,
   Unsold,
   type Client,
   type Denomination,
@@ -54,10 +55,7 @@ export class Form {
     private readonly sign: (request: Request) => Promise<void>,
     private readonly asset?: Denomination,
   ) {
-    if (asset) {
-      this.#fields.speed.value = 'free';
-      element('fast').closest('label')!.hidden = true; // Only dollars have fast exits.
-    }
+    if (asset) this.#fields.speed.value = 'free'; // Its holder may have no dollars for a fee, and no provider need buy it.
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
       if (name !== 'anyway') this.#fields.anyway.checked = false;
@@ -86,14 +84,23 @@ export class Form {
 
   /** Types a fast withdrawal in, so that its price is shown afresh. Signing it then makes no second order. */
   fill(entry: Entry) {
-    if (entry.order.move.kind !== 'withdraw' || entry.asset || this.asset) return;
-    const { kind, to, amount = 0n, tag = '' } = entry.order.move;
+    if (entry.order.move.kind !== 'withdraw' || entry.order.move.asset !== this.asset?.id) return;
+    const { kind, to, tag = '' } = entry.order.move;
     this.#again = entry;
     const fields = this.#fields;
-    [fields.kind.value, fields.speed.value, fields.to.value, fields.amount.value] = [kind, 'fast', to, dollars(amount).slice(1)];
+    [fields.kind.value, fields.speed.value, fields.to.value, fields.amount.value] = [
+      kind,
+      'fast',
+      to,
+      this.#typed(unitsOf(entry.order.move)),
+    ];
     fields.tag.value = tag;
     fields.amount.focus();
     this.#draw();
+  }
+
+  #typed(units: bigint): string {
+    return this.asset ? plainAmount(units, this.asset) : dollars(units).slice(1);
   }
 
   get #kind() {
@@ -104,8 +111,7 @@ export class Form {
     const [kind, { to }, typed] = [this.#kind, this.#read(), this.#fields.amount.value];
     if (to !== undefined && to !== this.me) await this.#lookUp(to);
     if (!this.#facts || kind !== this.#kind || to !== this.#read().to || typed !== this.#fields.amount.value) return;
-    const largest = largestAmount(kind, this.#facts, this.#hasAccount(to));
-    this.#fields.amount.value = this.asset ? plainAmount(largest, this.asset) : dollars(largest).slice(1);
+    this.#fields.amount.value = this.#typed(largestAmount(kind, this.#facts, this.#hasAccount(to)));
     this.#fields.amount.dispatchEvent(new Event('input', { bubbles: true }));
   }
 
@@ -175,8 +181,8 @@ export class Form {
     this.#asked = { about, at: Date.now(), pending: true };
     await Promise.allSettled([
       amount &&
-        this.client.quote(this.me, amount, { maxTip: this.#facts?.maxTip }).then(
-          ({ least }) => (this.#quote = { amount, least }),
+        this.client.quote(this.me, sumOf(amount, this.asset), { maxTip: this.#facts?.maxTip }).then(
+          ({ least, leastUnits }) => (this.#quote = { amount, least: leastUnits ?? least }),
           (error) => (this.#quote = { amount, whyNot: whyNotFast(error) }),
         ),
       address && this.#lookUp(address),
@@ -204,14 +210,14 @@ export class Form {
     element('speeds').hidden = kind !== 'withdraw';
     if (!this.#facts) return show(element('awaited'), 'Waiting for the ledger…');
     element('tagging').hidden = !this.#facts.standing.constants.rules;
-    void this.#ask(kind === 'withdraw' && !this.asset ? amount : undefined, to === this.me ? undefined : to);
+    void this.#ask(kind === 'withdraw' ? amount : undefined, to === this.me ? undefined : to);
 
-    const fast = kind === 'withdraw' && !this.asset && this.#fields.speed.value === 'fast';
+    const fast = kind === 'withdraw' && this.#fields.speed.value === 'fast';
     const { least, whyNot } = (amount && this.#quote?.amount === amount && this.#quote) || {};
     const arrives = fast ? least : amount;
     const recipientExists = this.#hasAccount(to);
     const known = { ...this.#facts, recipientExists: recipientExists ?? true, recipientHasDollars: this.#recipient?.accountsToOpen === 1n };
-    if (kind === 'withdraw' && !this.asset) drawFast(known, amount, least, whyNot);
+    if (kind === 'withdraw') drawFast(known, amount, least, whyNot);
     if (kind === 'withdraw') drawUsual(known, amount);
     const move: Payment | undefined =
       amount !== undefined && to !== undefined && tag !== undefined && recipientExists !== undefined
@@ -224,9 +230,8 @@ export class Form {
     const costs = () => [
       priced &&
         facts([
-          fast
-            ? ['Fees, from the amount', `at most ${dollars(amount! - arrives)}`]
-            : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
+          fast && ['Fees, from the amount', `at most ${formatAmount(amount! - arrives, this.asset)}`],
+          (!fast || p.fee > 0n) && ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
           p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
           [to === this.me ? 'You get' : 'They get', `${fast ? 'at least ' : ''}${formatAmount(arrives, this.asset)}`],
         ]),
@@ -284,7 +289,7 @@ function drawFast(facts: Known, amount?: bigint, least?: bigint, whyNot?: string
   if (!facts.recipientExists) whyNot = 'That address has no account yet.';
   if (facts.silent || whyNot) option('fast', 'Not now', false, facts.silent ? 'The ledger does not answer.' : whyNot!);
   else {
-    const cost = amount ? (least ? dollars(amount - least) : '…') : 'Small fee';
+    const cost = amount ? (least ? formatAmount(amount - least, facts.asset) : '…') : 'Small fee';
     option(
       'fast',
       cost,

@@ -62,17 +62,28 @@ export interface Preview {
   notes: string[];
 }
 
-/** A fast withdrawal's fee and tip come out of its price, so it takes nothing from the ledger balance. */
+/** In dollars, the fee and the tip come out of the price, so it takes nothing from the ledger balance. In another asset it bids as a sale does. */
+function previewFast(move: Payment, known: Known): Preview {
+  const { constants, rates, account } = known.standing;
+  const fee = known.asset ? constants.moveFee : 0n;
+  const bids = [goingRate(rates, move.kind) + 1n, known.maxTip, (account?.balance ?? 0n) - fee];
+  const tip = known.asset ? bids.reduce((least, bid) => (bid < 0n ? 0n : bid < least ? bid : least)) : 0n;
+  const unpaid =
+    account &&
+    fee > account.balance &&
+    `A fast exit has a fee of ${dollars(fee)}, and your ledger balance is ${dollars(account.balance)}. Choose the slower way.`;
+  return {
+    fee,
+    tip,
+    terms: { maxTip: known.maxTip, ...(known.asset && { moveFee: fee }) },
+    problem: unpaid || problem(move, known, fee + tip, false),
+    warnings: warnings(move, known, fee + tip),
+    notes: tip > 0n ? [`If others outbid it, the tip may rise as far as your limit of ${dollars(known.maxTip)}.`] : [],
+  };
+}
+
 export function preview(move: Payment, known: Known, fast = false): Preview {
-  if (fast)
-    return {
-      fee: 0n,
-      tip: 0n,
-      terms: { maxTip: known.maxTip },
-      problem: problem(move, known, 0n, false),
-      warnings: warnings(move, known, 0n),
-      notes: [],
-    };
+  if (fast) return previewFast(move, known);
   const { status, constants, rates, account } = known.standing;
   const opens = !known.recipientExists && (move.kind === 'pay' || Boolean(constants.rules));
   const accounts = known.asset && !known.recipientHasDollars ? 2n : 1n;
@@ -168,7 +179,7 @@ function leavingPurse(facts: Facts): bigint {
 
 /** The most cents that the moves under way may take from the ledger balance. */
 function leavingLedger({ entries, standing: { accountHeight, constants } }: Facts): bigint {
-  const charged = uncounted(entries, accountHeight).filter((e) => !e.free && e.least === undefined);
+  const charged = uncounted(entries, accountHeight).filter((e) => !e.free && (e.least === undefined || e.asset));
   return sum(charged.map(({ order: { move }, maxTip }) => mostCost(constants, move) + maxTip));
 }
 

@@ -204,7 +204,7 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 		standing := strings.TrimSpace(d.Stage.Word() + " " + d.Rejection)
 		switch {
 		case d.Sale != nil:
-			standing = "bought for " + phrase.Dollars(d.Sale.Arrived)
+			standing = "bought for " + d.Sale.ArrivedValue().String()
 		case v.rejected() && v.answer != nil:
 			standing += ", will be rejected: " + v.answer.Rejection
 		case v.rejected():

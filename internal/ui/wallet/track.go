@@ -63,7 +63,7 @@ func (w *Wallet) track(ctx context.Context, id chain.MoveID, answer *api.MoveRes
 	case m.Withdrawal != nil:
 		// Anyone can buy their own overdraft for a few cents, so its amount must not come first.
 		if sale := m.Withdrawal.Sale; sale != nil {
-			text = fmt.Sprintf("%s has arrived.\n\n%s", phrase.Dollars(sale.Arrived), text)
+			text = fmt.Sprintf("%s has arrived.\n\n%s", sale.ArrivedValue(), text)
 		}
 		return w.trackWithdrawal(ctx, id, m, fmt.Sprintf("%s, on page %d of epoch %d.\n\n", text, m.Withdrawal.Page, m.Withdrawal.Epoch), untilFinal)
 	case m.Message != nil:
@@ -124,7 +124,7 @@ func describeStage(d *api.Withdrawal, v verdict) string {
 	case d.Sale == nil && d.Owed != nil:
 		stage = "owed"
 	case d.Sale != nil:
-		stage, when = "bought", fmt.Sprintf("That is %s less than the amount, and it came at %s.", phrase.Dollars(d.Amount-d.Sale.Arrived), moment(d.Saved))
+		stage, when = "bought", fmt.Sprintf("That is %s less than the amount, and it came at %s.", d.Value().Asset.Of(d.Value().Units-d.Sale.ArrivedValue().Units), moment(d.Saved))
 	case d.Stage.Final():
 		when = fmt.Sprintf("Settled at %s.", moment(d.Settled))
 	case v.answer != nil && v.rejected():

@@ -80,7 +80,7 @@ function move(m, verdict, watcher) {
 
 function withdrawal({ withdrawal: w, tag: memo }, verdict, status) {
   const stage = stageOf(w), amount = sumOf(w), doomed = !w.settled && verdict && !verdict.accepted;
-  const headline = w.sale ? `${dollars(w.sale.arrived)} arrived, from a buyer.` : stage === 'paid' ? `${amount} was paid.`
+  const headline = w.sale ? `${sumOf(w.sale, 'arrived')} arrived, from a buyer.` : stage === 'paid' ? `${amount} was paid.`
     : stage === 'rejected' ? `${amount} was not paid${w.payout?.to === w.to ? ' in full' : ''}.`
       : doomed ? `${amount} will not be paid.`
         : w.delayed ? `${amount} is ${w.owed ? 'owed, and not paid' : delayOf(w)}.`
@@ -97,9 +97,9 @@ function withdrawal({ withdrawal: w, tag: memo }, verdict, status) {
         ['Amount', amount],
         w.asset && ['Asset', assetLink(w.asset)],
         w.rejection === 'mispaid' && ['Paid in its place', [sumOf(w.payout), ' to ', findLink(w.payout.to)]],
-        w.sale && ['Arrived', dollars(w.sale.arrived)],
-        w.sale && ['Fees', dollars(BigInt(w.amount) - BigInt(w.sale.arrived))],
-        w.sale && ['The buyer’s share of those', dollars(BigInt(w.amount) - BigInt(w.sale.price))],
+        w.sale && ['Arrived', sumOf(w.sale, 'arrived')],
+        w.sale && ['Fees', amountIn(w.asset, unitsOf(w) - unitsOf(w.sale, 'arrived'))],
+        w.sale && ['The buyer’s share of those', amountIn(w.asset, unitsOf(w) - unitsOf(w.sale, 'price'))],
         w.sale && ['Bought by', findLink(w.sale.buyer)],
         ['From, in Kestrel', findLink(w.sender)],
         ['To, on the ledger', findLink(w.to)],
@@ -134,7 +134,7 @@ function timeline(w, stage, doomed) {
 // standing says how a withdrawal stands in an account's list. Only a verdict tells one that is on the way from an overdraft.
 function standing(w, verdict) {
   const stage = tag(TONES[stageOf(w)], stageOf(w));
-  if (w.sale) return [`${dollars(w.sale.arrived)} arrived at ${clock(w.saved.time)}`, stage];
+  if (w.sale) return [`${sumOf(w.sale, 'arrived')} arrived at ${clock(w.saved.time)}`, stage];
   if (w.settled) return [`Settled at ${clock(w.settled.time)}`, stage];
   if (verdict && !verdict.accepted) return ['It will not be paid', tag('bad', verdict.rejection)];
   if (w.delayed) return [capital(delayOf(w)), stage];

@@ -5,7 +5,7 @@ import { formatAmount } from './amount.js';
 export const amountIn = (asset, units) => formatAmount(BigInt(units), asset ?? undefined);
 export const dollars = cents => amountIn(undefined, cents);
 
-// unitsOf and sumOf take a move, a withdrawal or a payout. Given the name of a field of cents, they take an event or a call's limit.
+// unitsOf and sumOf take a move, a withdrawal or a payout. Given the name of a field of cents, they take an event, a sale or a call's limit.
 export const unitsOf = (of, field) => BigInt((of.asset ? of[field ? `${field}_units` : 'units'] : of[field ?? 'amount']) ?? 0);
 export const sumOf = (of, field) => amountIn(of.asset, unitsOf(of, field));
 
