@@ -41,6 +41,9 @@ so a new program on the old package would have paid 2,500 cents for 2,500 yen. W
 | **the flag chooses, and whatever the file says must agree** | A plain file with the flag forgotten is paid in dollars. |
 
 The last was taken. A rerun is caught twice: the ledger refuses a paid row's reference in another asset, and the earlier results stop rows that were not yet sent. A first run is not caught, except by the question on a terminal, so the guide asks for the column.
+A title such as "Payroll, in EUR" was passed over like any other, and the rows paid in dollars. Now a sign or a listed symbol there must agree too.
+Four files with 0, 2 and 8 decimals were written again in 245 ways, as people and spreadsheets might save them. None was misread. Those with exponents were refused, as were `1,500` and `1.500` yen,
+and the refusal of `$0.99` in a run of euros blamed a "sign" and not the currency, which is mended.
 More decimals also make more cells doubtful: with eight, `1,2345` may be one amount, or an amount and a tag.
 
 **The wallet page is about one asset from its loading on.** Switching in place would leave four loops with answers for the old asset, and a typed amount with new decimals. A reload has none of those races, and the page already survives one at any moment.

@@ -48,6 +48,9 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was sent, since %s cannot be read:\n%w", c.File, err)
 	}
+	if err := w.CheckTitle(ctx, text); err != nil {
+		return fmt.Errorf("this run sent nothing: %w", err)
+	}
 	w.MaxAccountFee = &c.MaxAccountFee
 	if c.Out == "" {
 		c.Out = strings.TrimSuffix(c.File, filepath.Ext(c.File)) + ".results.csv"

@@ -52,6 +52,8 @@ func (c currency) readAmount(cell string) (uint64, error) {
 	switch {
 	case len(found) > 1:
 		return 0, fmt.Errorf("the amount %q is ambiguous, since its last three digits may be whole %s or a fraction; %s", cell, c.plural(), c.howToBeClear())
+	case len(found) == 0 && anotherSign.MatchString(c.signed.ReplaceAllString(cell, "$1$2")):
+		return 0, fmt.Errorf("%.80q is not an amount in %s; a run pays one asset, which --asset names", cell, c.fullName())
 	case len(found) == 0 || !found[0].fits(c.Places()):
 		return 0, fmt.Errorf("%.80q is not an amount; %s", cell, c.howToWrite())
 	}

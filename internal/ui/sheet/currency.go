@@ -20,16 +20,45 @@ var dollars = currency{
 	named:  regexp.MustCompile(`(?i)^(|usd|(us)?\$|(us )?dollars?|840)$`),
 }
 
-// signs are those that spreadsheets write for an asset, and for no other. The yen shares its sign with the yuan.
-var signs = map[string]string{"EUR": "€", "GBP": "£"}
+// symbols has the signs that spreadsheets write for one asset alone. The yen shares its sign with the yuan.
+var symbols = map[string]string{"$": chain.DollarSymbol, "€": "EUR", "£": "GBP"}
+
+// anotherSign matches a number with what may be a currency's sign or symbol.
+var anotherSign = regexp.MustCompile(`\p{Sc}|^[A-Z]{2,12}\p{Zs}*\d|\d\p{Zs}*[A-Z]{2,12}$`)
+
+var titleWord = regexp.MustCompile(`\b[A-Z][A-Z\d]{1,11}\b|\p{Sc}`)
+
+// TitleCurrencies lists what the text above a file's header may say of its currency: the symbols of
+// the signs in it, and its words in capitals. Only the ledger knows which of those words are assets.
+func TitleCurrencies(file []byte) (signed, words []string) {
+	text := decode(file)
+	for _, separator := range separators {
+		l, _, found := findLayout(text, separator)
+		if !found {
+			continue
+		}
+		lines := strings.SplitN(text, "\n", max(l.header.line, 1))
+		for _, word := range titleWord.FindAllString(strings.Join(lines[:len(lines)-1], " "), -1) {
+			if symbol, ok := symbols[word]; ok {
+				signed = append(signed, symbol)
+			} else {
+				words = append(words, word)
+			}
+		}
+		break
+	}
+	return signed, words
+}
 
 func currencyOf(asset chain.Denomination) currency {
 	if asset.IsDollars() {
 		return dollars
 	}
 	names, gap := regexp.QuoteMeta(asset.Symbol), `\p{Zs}*`
-	if sign, ok := signs[asset.Symbol]; ok {
-		names += "|" + sign
+	for sign, symbol := range symbols {
+		if symbol == asset.Symbol {
+			names += "|" + sign
+		}
 	}
 	if digit.MatchString(asset.Symbol) { // Otherwise 1E5 would be one of an asset called E5.
 		gap = `\p{Zs}+`

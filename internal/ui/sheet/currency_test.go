@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -60,6 +61,17 @@ func TestARowThatNamesOneCurrencyIsReadInNoOther(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestOnlyTheTextAboveTheHeaderIsATitle(t *testing.T) {
+	row := "GBP-1," + payee.String() + ",$1.00\n"
+	for text, want := range map[string]string{
+		"Payouts (€)\rin EUR; MAY\rREFERENCE,TO,AMOUNT\r" + row: "[EUR] [EUR MAY]", "REFERENCE,TO,AMOUNT\n" + row: "[] []", row: "[] []",
+	} {
+		if got := fmt.Sprint(TitleCurrencies([]byte(text))); got != want {
+			t.Errorf("%q gives %s", text, got)
 		}
 	}
 }
