@@ -51,11 +51,11 @@ func TestTheLastReleasesExchangeAndClientsCreditNoEuros(t *testing.T) {
 	for _, id := range ids {
 		script += fmt.Sprintf("$old status %s; kestrel receipt %[1]s --out r.json >/dev/null; $old verify r.json --chain $chain | grep -v '^  \\(paid_\\)\\?amount '\n", id)
 	}
-	if said := x.run(script, "$103.00", "asset_paid"); strings.Contains(said, "$777") || strings.Contains(said, "777.77") || strings.Contains(said, "dollars ") {
+	if said := x.run(script, "Ledger   $100.00", "Kestrel  $3.00", "asset_paid"); strings.Contains(said, "$777") || strings.Contains(said, "777.77") || strings.Contains(said, "dollars ") {
 		t.Errorf("the old program says:\n%s", said)
 	}
 	x.run("$old feed "+ann.String()+" --json | jq -s 'map(.received | tonumber) | add'", "10300")
-	x.run("$old feed --json | jq -s 'map(.move | select(.kind | test(\"asset\")) | .amount | tonumber) | [length, add]' -c", "[5,0]")
+	x.run("$old feed --json | jq -s 'map(.move | select(.kind | test(\"asset\")) | .amount | tonumber) | [length, add]' -c", "[4,0]") // The withdrawal was free, so it is not there.
 	x.run("kestrel receipt $(kestrel key show $KESTREL_KEY) --asset EUR --out held.json")
 	x.fail("$old verify held.json --chain $chain", "proof does not give its balance")
 

@@ -26,12 +26,14 @@ import {
   verifyReceipt,
 } from '@kestrel-bridge/client';
 
-import { clientOf, patience } from './fake.js';
+import { clientOf } from './fake.js';
 import { startDevnet } from './start.js';
 
 test('takes no answer in dollars from a node that ignores the asset', async () => {
-  const client = clientOf({ Account: () => ({ account: { balance: 5n } }) });
-  await assert.rejects(client.account(Key.generate().address, 'EUR', patience()), /another asset/);
+  const end = new AbortController();
+  let asked = 0;
+  const client = clientOf({ Account: () => (++asked === 2 && end.abort(), { account: { balance: 5n } }) });
+  await assert.rejects(client.account(Key.generate().address, 'EUR', { signal: end.signal }), /another asset/);
 });
 
 test('a devnet with euros', { timeout: 600_000 }, async (t) => {
@@ -76,11 +78,8 @@ test('a devnet with euros', { timeout: 600_000 }, async (t) => {
 
     const { fact, paid_amount, paid_dollars } = verifyReceipt(await gatherReceipt(nodes, { id }), nodes.chain);
     assert.deepEqual([fact, paid_amount, paid_dollars], ['asset_paid', '4.00', undefined]);
-    let receipt;
-    for (; receipt?.statement.amount !== '5.00'; await sleep(100)) {
-      await client.send(issuer, { kind: 'withdraw', to: issuer.address, amount: 1n }); // Only an epoch with a message is recorded.
-      receipt = await gatherReceipt(nodes, { account: key.address, asset: euros.id }).catch(() => undefined);
-    }
+    const receipt = await gatherReceipt(nodes, { account: issuer.address, asset: euros.id });
+    assert.deepEqual([receipt.statement.fact, receipt.statement.symbol, receipt.statement.dollars], ['asset_balance', 'EUR', undefined]);
     assert.throws(() => verifyReceipt({ ...receipt, proof: undefined }, nodes.chain), { reason: 'proof' });
   });
 
