@@ -26,10 +26,10 @@ func (c Columns) Sizes() [ColumnCount]int {
 	return [...]int{bodySize(c.Entries) - 4, abi.MessageSize * len(c.Messages), chargeSize * len(c.Charges), SaleSize * len(c.Sales)}
 }
 
-// ColumnStarts is where the first item of each column lies in the block's encoding.
-func (b *Block) ColumnStarts() (starts [ColumnCount]int) {
+// ColumnStarts is where the first item of each column lies in an encoded block, given the sizes of its columns.
+func ColumnStarts(sizes [ColumnCount]int) (starts [ColumnCount]int) {
 	const header, inbox, length = 8 + 8 + 3*32 + 8 + 1, 8 + 4 + 4, 4
-	at, sizes := 0, b.Columns().Sizes()
+	at := 0
 	for i, before := range [...]int{1 + header + length, inbox + length, length, length} {
 		starts[i] = at + before
 		at = starts[i] + sizes[i]

@@ -37,14 +37,14 @@ func pack(b *chain.Block, encoded []byte) []byte {
 	w.Len(groupsOf(b))
 	w = append(w, make([]byte, 4*(groupsOf(b)+1))...)
 	noteOffset := func(i int) { binary.LittleEndian.PutUint32(w[packedHeader+4*i:], uint32(len(w))) }
-	ends := packGroups(b, encoded, func(i int, group []byte) {
+	starts, ends := packGroups(b, encoded, func(i int, group []byte) {
 		noteOffset(i)
 		w.Raw(group)
 	})
 	noteOffset(groupsOf(b))
 	var rest wire.Writer
 	end := 0
-	for i, start := range b.ColumnStarts() {
+	for i, start := range starts {
 		rest.Bytes(encoded[end:start])
 		rest.Len(ends[i] - start)
 		end = ends[i]
@@ -53,16 +53,32 @@ func pack(b *chain.Block, encoded []byte) []byte {
 	return append(w, s2.EncodeSnappy(nil, rest)...)
 }
 
-// packGroups hands over each group, which is good only until the next. It returns where the groups' share of each column ends.
-func packGroups(b *chain.Block, encoded []byte, take func(number int, group []byte)) [chain.ColumnCount]int {
-	at, hash, moves := b.ColumnStarts(), b.Hash(), movesOf(b)
+// packGroups hands over each group, which is good only until the next. It returns where the groups' share of each column starts and ends.
+func packGroups(b *chain.Block, encoded []byte, take func(number int, group []byte)) (starts, ends [chain.ColumnCount]int) {
+	type cut struct {
+		counters
+		sizes [chain.ColumnCount]int
+	}
+	cuts, rest, hash := make([]cut, groupsOf(b)), movesOf(b), b.Hash()
+	var entryBytes int
+	for i := range cuts {
+		cuts[i].counters = rest.counters
+		cuts[i].sizes = rest.take(groupMoves).Sizes()
+		entryBytes += cuts[i].sizes[0]
+	}
+	others := b.Columns()
+	others.Entries = nil // It would take long to measure them again.
+	sizes := others.Sizes()
+	sizes[0] = entryBytes
+	starts = chain.ColumnStarts(sizes)
+	ends = starts
 	var plain wire.Writer
 	var group []byte
-	for number := range groupsOf(b) {
-		plain = appendNumbers(plain[:0], moves.event, moves.Epoch, uint64(moves.Number), uint64(moves.message))
-		for i, size := range moves.take(groupMoves).Sizes() {
-			plain.Bytes(encoded[at[i]:][:size])
-			at[i] += size
+	for number, c := range cuts {
+		plain = appendNumbers(plain[:0], c.event, c.Epoch, uint64(c.Number), uint64(c.message))
+		for i, size := range c.sizes {
+			plain.Bytes(encoded[ends[i]:][:size])
+			ends[i] += size
 		}
 		if most := checksumSize + s2.MaxEncodedLen(len(plain)); cap(group) < most {
 			group = make([]byte, most)
@@ -71,7 +87,7 @@ func packGroups(b *chain.Block, encoded []byte, take func(number int, group []by
 		binary.LittleEndian.PutUint64(group[:checksumSize], checksum(hash, number, compressed))
 		take(number, group[:checksumSize+len(compressed)])
 	}
-	return at
+	return starts, ends
 }
 
 // checksum covers the block's hash and the group's number too, so that a good group in the wrong place, or of another chain, fails it.
