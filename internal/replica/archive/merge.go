@@ -164,7 +164,7 @@ func (m *merger) write(merged list, inputs []list) (_ list, err error) {
 	sources, err := m.openAll(inputs)
 	defer func() {
 		for _, s := range sources {
-			err = cmp.Or(err, s.err, s.it.Close())
+			err = cmp.Or(s.err, err, s.it.Close()) // A list that cannot be read is short too, but may not be damaged.
 		}
 	}()
 	batch := m.d.db.NewBatch()

@@ -17,7 +17,7 @@ import (
 )
 
 // plant adds some postings of one block to the index, as a list.
-func plant(t *testing.T, a *Archive, postings ...posting) {
+func plant(t testing.TB, a *Archive, postings ...posting) {
 	t.Helper()
 	slices.SortFunc(postings, posting.compare)
 	must(t, a.changeIndex(func(c contents, batch *pebble.Batch) contents {
@@ -84,7 +84,7 @@ func TestSortingByTermKeepsEachTermsOrder(t *testing.T) {
 }
 
 // plantReferences adds a block with so many, and returns some of them.
-func plantReferences(t *testing.T, a *Archive, height uint64, count int) []posting {
+func plantReferences(t testing.TB, a *Archive, height uint64, count int) []posting {
 	t.Helper()
 	random, postings := rand.New(rand.NewPCG(height, 0)), make([]posting, count)
 	for i := range postings {

@@ -4,6 +4,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -31,18 +32,14 @@ const mixAccounts, mixMoves = 3_000_000, 20_000
 type mix struct {
 	random *rand.Rand
 	zipf   *rand.Zipf
-	keys   []chain.Key
 	named  bool
 	head   chain.Header
 	unpaid []chain.Payout
 }
 
 func newMix(named bool) *mix {
-	x := &mix{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), keys: make([]chain.Key, mixAccounts), named: named}
+	x := &mix{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), named: named}
 	x.zipf = rand.NewZipf(x.random, 1.1, 1, mixAccounts-1)
-	for i := range x.keys {
-		x.keys[i] = keyOf(chain.Account(i))
-	}
 	return x
 }
 
@@ -58,12 +55,12 @@ func (x *mix) next() *chain.Block {
 		if i%2 == 0 {
 			from = accountOfRank(x.zipf.Uint64())
 		}
-		e := chain.Entry{Sender: x.keys[from], Expiry: height + 500, Salt: x.random.Uint64()}
+		e := chain.Entry{Sender: keyOf(from), Expiry: height + 500, Salt: x.random.Uint64()}
 		m, charge := chain.Message{Allowance: abi.BasicAllowance, From: from, To: from, Amount: amount}, chain.Charge{Fee: 1, Debit: 1}
 		switch share := x.random.IntN(100); {
 		case share < 60:
 			m.Kind, m.To = abi.Transfer, accountOfRank(x.zipf.Uint64())
-			e.Move = chain.Transfer{To: x.keys[m.To], Amount: amount}
+			e.Move = chain.Transfer{To: keyOf(m.To), Amount: amount}
 		case share < 85:
 			e.Move, m.Kind, m.Seed, charge = chain.Withdraw{To: e.Sender, Amount: amount}, abi.Withdraw, height, chain.Charge{}
 			x.unpaid = append(x.unpaid, chain.Payout{Epoch: height, Number: uint32(len(x.unpaid)), Record: chain.Record{Status: abi.Accepted, To: from, Amount: amount}, Payee: from})
@@ -86,6 +83,44 @@ func (x *mix) reference() (r chain.ReferenceHash) {
 	binary.BigEndian.PutUint64(r[:], x.random.Uint64())
 	binary.BigEndian.PutUint64(r[8:], x.random.Uint64())
 	return r
+}
+
+// The blocks are too few to be merged, so no room waits to be freed.
+func TestAnOrdinaryMoveTakesUnder140Bytes(t *testing.T) {
+	const blocks = 4
+	a, x := open(t, vfs.NewMem()), newMix(false)
+	for range blocks {
+		b := x.next()
+		must(t, a.Append(b, Positioned{LogPosition{Height: b.Height}, b.Encode()}))
+	}
+	a.index.catchUp()
+	must(t, errors.Join(a.index.current.Load().db.Flush(), a.Close()))
+	if each := a.HeldBytes() / (blocks * mixMoves); each < 100 || each >= 140 {
+		t.Errorf("a move takes %d bytes", each)
+	}
+}
+
+// BenchmarkLargeMerge merges -millions of postings at once, and reports what Pebble writes for each byte of the result. Run it with -benchtime 1x.
+func BenchmarkLargeMerge(b *testing.B) {
+	a, err := Open(vfs.Default, b.TempDir(), testChain, slog.New(slog.DiscardHandler))
+	must(b, err)
+	defer a.Close()
+	d := a.index.current.Load()
+	d.merger.working.Lock()
+	for height := range uint64(mergeWidth) {
+		plantReferences(b, a, height+1, *exodusMillions*1e6/mergeWidth)
+	}
+	must(b, d.db.Flush())
+	size := float64(d.db.Metrics().Total().TablesSize)
+	written, _ := spent(b)
+	d.merger.working.Unlock()
+	settle(b, a)
+	must(b, d.db.Flush())
+	time.Sleep(10 * time.Second) // Compactions end, and old tables are deleted.
+	nowWritten, _ := spent(b)
+	b.ReportMetric(size/1e6, "MB")
+	b.ReportMetric((nowWritten-written)/size, "written/B")
+	b.ReportMetric(float64(d.db.Metrics().Total().TablesSize)/size, "kept/B")
 }
 
 // savedMove is a withdrawal that a benchmark looks for.
@@ -181,7 +216,7 @@ func timeLookups(b *testing.B, a *Archive, x *mix, samples []savedMove) {
 			return len(events) > 0 && events[0].Height == s.height, err
 		}},
 		{"hottest-100", func(s savedMove) (bool, error) {
-			events, err := a.Feed(FeedQuery{Key: x.keys[0], Until: EventID{Height: s.height + 1}, NewestFirst: true, Limit: 100})
+			events, err := a.Feed(FeedQuery{Key: keyOf(0), Until: EventID{Height: s.height + 1}, NewestFirst: true, Limit: 100})
 			return len(events) == 100 && events[99].Height == s.height, err
 		}},
 		{"block", func(s savedMove) (bool, error) {
