@@ -2,7 +2,6 @@ package archive
 
 import (
 	"math/bits"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -30,7 +29,7 @@ const (
 	keyDeposits    = 'o' // epoch, a block's first message: its height, and how many messages each of its groups has
 	keyPage        = 'p' // epoch, page: the height that paid it
 	keyRefund      = 'r' // epoch, message: the height that refunded it, and its record's status
-	keyTime        = 't' // height: the block's time, its hash, its parent's, and whether the index holds its groups
+	keyTime        = 't' // height: the block's summary
 	keyWithdrawals = 'w' // epoch, a block's first withdrawal: its height, and how many each of its groups has
 )
 
@@ -70,12 +69,7 @@ func readNumber(r *wire.Reader) (n uint64) {
 // and from whether its file has it packed. put must copy what it keeps. The postings of each term come in order.
 // Queries read them with the functions of search.go, which refuse to guess.
 func index(chainID chain.ID, b *chain.Block, packed bool, put func(key, value []byte), post func(posting)) {
-	var stamp wire.Writer
-	stamp.U64(uint64(b.Time))
-	stamp.B32(b.Hash())
-	stamp.B32(b.Parent)
-	stamp.Bool(!packed)
-	put(key(keyTime, b.Height), stamp)
+	put(key(keyTime, b.Height), summaryOf(b, packed).encode())
 	if !packed {
 		packGroups(b, b.Encode(), func(number int, group []byte) { put(bulkKey(b.Height, bulkGroup, uint64(number)), group) })
 	}
@@ -87,14 +81,4 @@ func index(chainID chain.ID, b *chain.Block, packed bool, put func(key, value []
 	indexDebts(b, put)
 	indexPayouts(b, put)
 	indexEpochs(b, put)
-}
-
-// Time is the time of a stored block.
-func (a *Archive) Time(height uint64) (time.Time, error) {
-	var value []byte
-	_, err := a.search(height, func(v *view) bool {
-		value = v.get(height, key(keyTime, height))
-		return value != nil
-	})
-	return time.UnixMilli(int64(wire.NewReader(value).U64())), err
 }

@@ -12,11 +12,11 @@ import (
 // It reads only a move's group, and holds that against the hash which the index has of the block. If anything is
 // amiss it reads the whole block as any other reader would, so damage is found, counted and mended in one place.
 type moveReader struct {
-	a      *Archive
-	height uint64
-	links  links
-	stored *storedBlock // It is nil if it is not open.
-	whole  *chain.Block // It is set once a group could not be read by itself.
+	a       *Archive
+	height  uint64
+	summary summary
+	stored  *storedBlock // It is nil if it is not open.
+	whole   *chain.Block // It is set once a group could not be read by itself.
 }
 
 func (r *moveReader) close() {
@@ -39,7 +39,7 @@ func (r *moveReader) move(height, place uint64) (Move, bool, error) {
 func (r *moveReader) from(height, place uint64, most int) (_ moves, kept bool, _ error) {
 	if r.height != height {
 		r.close()
-		r.height, r.links = height, r.a.links(height)
+		r.height, r.summary = height, r.a.summary(height)
 	}
 	skipped := int(place % groupMoves)
 	found, err := r.group(int(place/groupMoves), min(skipped+most, groupMoves))
@@ -56,7 +56,7 @@ func (r *moveReader) from(height, place uint64, most int) (_ moves, kept bool, _
 
 // group returns the first so many moves of one.
 func (r *moveReader) group(number, count int) (moves, error) {
-	if !r.links.known {
+	if !r.summary.known {
 		return moves{}, ErrIncomplete
 	}
 	if r.whole == nil {
@@ -79,7 +79,7 @@ func (r *moveReader) groupAlone(number, count int) (moves, error) {
 	if err != nil {
 		return moves{}, err
 	}
-	g, err := openGroup(r.links.hash, number, packed)
+	g, err := openGroup(r.summary.hash, number, packed)
 	if err != nil {
 		return moves{}, err
 	}
@@ -88,7 +88,7 @@ func (r *moveReader) groupAlone(number, count int) (moves, error) {
 }
 
 func (r *moveReader) packedGroup(number int) (packed []byte, err error) {
-	if r.links.groupsInIndex {
+	if r.summary.groupsInIndex {
 		_, err = r.a.look(r.height, func(v *view) { packed = v.get(r.height, bulkKey(r.height, bulkGroup, uint64(number))) })
 		return packed, err
 	}

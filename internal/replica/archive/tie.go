@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -55,27 +54,17 @@ func (a *Archive) doubtsPeersUpTo() uint64 {
 	return anchored
 }
 
-// links is what the index knows of a block's place in the chain.
-type links struct {
-	known        bool
-	hash, parent chain.Hash
-	// groupsInIndex says that the block was not stored packed when it was indexed.
-	groupsInIndex bool
-}
-
-func (d *database) links(height uint64) (links, error) {
+func (d *database) summary(height uint64) (summary, error) {
 	v := view{contents: *d.contents.Load(), d: d}
-	value := v.get(height, key(keyTime, height))
-	r := wire.NewReader(value)
-	r.U64()
-	return links{value != nil, r.B32(), r.B32(), r.Bool()}, v.err
+	s := v.summary(height)
+	return s, v.err
 }
 
 // checkIndex condemns the index if it has another block at a height than the chain has, or the child of another.
 func (a *Archive) checkIndex(height uint64, hash chain.Hash) {
 	_ = a.withIndex(func(d *database) error { // An index that fails is replaced.
-		same, err1 := d.links(height)
-		child, err2 := d.links(height + 1)
+		same, err1 := d.summary(height)
+		child, err2 := d.summary(height + 1)
 		if err := errors.Join(err1, err2); err != nil {
 			return err
 		}
@@ -86,9 +75,9 @@ func (a *Archive) checkIndex(height uint64, hash chain.Hash) {
 	})
 }
 
-func (a *Archive) links(height uint64) (l links) {
+func (a *Archive) summary(height uint64) (l summary) {
 	_ = a.withIndex(func(d *database) (err error) { // An index that fails knows of no block.
-		l, err = d.links(height)
+		l, err = d.summary(height)
 		return err
 	})
 	return l
@@ -96,7 +85,7 @@ func (a *Archive) links(height uint64) (l links) {
 
 // checkTie fails if a stored block may not be served.
 func (a *Archive) checkTie(h chain.Header) error {
-	indexed := a.links(h.Height)
+	indexed := a.summary(h.Height)
 	switch {
 	case indexed.known && indexed.hash != h.Hash():
 		return ErrOffChain
@@ -112,7 +101,7 @@ func (a *Archive) expectedHash(height uint64) (hash chain.Hash, known bool) {
 		return head.hash, true
 	}
 	// What an earlier process indexed beyond the ledger's height stays in doubt until the ledger gets there.
-	child := a.links(height + 1)
+	child := a.summary(height + 1)
 	if child.known && (height < a.Height() || len(a.wantedIn(only(height+1))) == 0) {
 		return child.parent, true
 	}
@@ -122,7 +111,7 @@ func (a *Archive) expectedHash(height uint64) (hash chain.Hash, known bool) {
 
 // breaksTie reports whether the hashes that lead down from the head stop at a height, since the block there is missing or is another.
 func (a *Archive) breaksTie(height uint64) bool {
-	if height > a.notes.anchor().height || a.links(height).known {
+	if height > a.notes.anchor().height || a.summary(height).known {
 		return false
 	}
 	want, known := a.expectedHash(height)
