@@ -126,24 +126,19 @@ type FeedQuery struct {
 
 // Feed reads some of an account's events.
 func (a *Archive) Feed(query FeedQuery) (events []Event, _ error) {
-	// A payout's withdrawal is in another block than the events around it, so it has a reader of its own.
-	r, named := moveReader{a: a}, moveReader{a: a}
+	r := moveReader{a: a}
 	defer r.close()
-	defer named.close()
 	for o, more := order(query.NewestFirst), true; more && query.From.compare(query.Until) < 0; {
 		var found []posting
-		wanted := query.Limit - len(events)
 		err := a.scan(query.From.Height, func(v *view) {
-			for _, t := range []term{feedTerm(query.Account), sentTerm(query.Account), holderTerm(query.Key, query.Asset)} {
-				found = append(found, v.postings(t, query.From, query.Until, o, wanted)...)
-			}
+			found = v.postings(query.From, query.Until, o, query.Limit-len(events), feedTerm(query.Account), sentTerm(query.Account), holderTerm(query.Key, query.Asset))
 		})
 		if err != nil {
 			return nil, err
 		}
 		more = false
-		for _, p := range firstOf(found, o, max(wanted, 0)) {
-			e, err := describeEvent(p, &r, &named)
+		for _, p := range found {
+			e, err := describeEvent(p, &r)
 			if err != nil {
 				return nil, err
 			}
@@ -165,7 +160,7 @@ func (a *Archive) Feed(query FeedQuery) (events []Event, _ error) {
 // Withdrawals lists at most limit of those that an account sent before an event, newest first. The list ends at the floor.
 func (a *Archive) Withdrawals(sender chain.Account, before EventID, limit int) (sent []Move, _ error) {
 	var found []posting
-	err := a.scanKept(1, func(v *view) { found = v.postings(sentTerm(sender), EventID{}, before, newestFirst, limit) })
+	err := a.scanKept(1, func(v *view) { found = v.postings(EventID{}, before, newestFirst, limit, sentTerm(sender)) })
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +183,7 @@ func (id EventID) compare(other EventID) int {
 	return cmp.Or(cmp.Compare(id.Height, other.Height), cmp.Compare(id.Index, other.Index))
 }
 
-func describeEvent(p posting, r, named *moveReader) (e Event, err error) {
+func describeEvent(p posting, r *moveReader) (e Event, err error) {
 	e.EventID = p.eventID()
 	if p.source%2 == 0 {
 		var kept bool
@@ -214,9 +209,9 @@ func describeEvent(p posting, r, named *moveReader) (e Event, err error) {
 	}
 	switch e.Kind {
 	case PaidOut:
-		e.Move, err = named.numbered(withdrawalNumbers, epoch, number, p.height)
+		e.Move, err = r.numbered(withdrawalNumbers, epoch, number, p.height)
 	case Refunded:
-		e.Move, err = named.numbered(depositNumbers, epoch, number, p.height)
+		e.Move, err = r.numbered(depositNumbers, epoch, number, p.height)
 	}
 	return e, err
 }

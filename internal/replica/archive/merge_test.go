@@ -32,9 +32,9 @@ func plant(t testing.TB, a *Archive, postings ...posting) {
 	}))
 }
 
-func postingsOf(t *testing.T, a *Archive, of term, from, until EventID, o order, limit int) (found []posting) {
+func postingsOf(t *testing.T, a *Archive, from, until EventID, o order, limit int, of ...term) (found []posting) {
 	t.Helper()
-	_, err := a.look(1, func(v *view) { found = v.postings(of, from, until, o, limit) })
+	_, err := a.look(1, func(v *view) { found = v.postings(from, until, o, limit, of...) })
 	must(t, err)
 	return found
 }
@@ -57,12 +57,12 @@ func TestPostingsAgreeWithAPlainListWhileTheyAreMerged(t *testing.T) {
 		plant(t, a, some...)
 		all = append(all, some...)
 		for range 5 {
-			of, o, limit := terms[random.IntN(len(terms))], order(random.IntN(2) == 0), 1+random.IntN(300)
+			of, o, limit := terms[random.IntN(len(terms)-2):][:1+random.IntN(3)], order(random.IntN(2) == 0), 1+random.IntN(300)
 			from, until := EventID{random.Uint64N(blocks), random.Uint64N(500)}, EventID{random.Uint64N(2 * blocks), random.Uint64() >> random.IntN(64)}
 			want := slices.DeleteFunc(slices.Clone(all), func(p posting) bool {
-				return p.term != of || p.eventID().compare(from) < 0 || p.eventID().compare(until) >= 0
+				return !slices.Contains(of, p.term) || p.eventID().compare(from) < 0 || p.eventID().compare(until) >= 0
 			})
-			if got := postingsOf(t, a, of, from, until, o, limit); !slices.Equal(got, firstOf(want, o, limit)) {
+			if got := postingsOf(t, a, from, until, o, limit, of...); !slices.Equal(got, firstOf(want, o, limit)) {
 				t.Fatalf("from %v up to %v, with newest first %v, it finds %v", from, until, o, got)
 			}
 		}
@@ -98,7 +98,7 @@ func plantReferences(t testing.TB, a *Archive, height uint64, count int) []posti
 func expectPostings(t *testing.T, a *Archive, postings []posting) {
 	t.Helper()
 	for _, p := range postings {
-		got := postingsOf(t, a, p.term, EventID{}, EventID{Height: highest}, newestFirst, 9)
+		got := postingsOf(t, a, EventID{}, EventID{Height: highest}, newestFirst, 9, p.term)
 		if covered := a.index.current.Load().coverage().has(p.height); covered != slices.Equal(got, []posting{p}) {
 			t.Fatalf("it covers block %d: %v, and finds %v", p.height, covered, got)
 		}
@@ -168,7 +168,7 @@ func TestAViewFromBeforeAMergeStillFindsEveryPosting(t *testing.T) {
 		for height := range uint64(mergeWidth) {
 			plantReferences(t, a, height+2, 3)
 		}
-		if settle(t, a); slices.Contains(listsOf(a), v.lists[0]) || len(v.postings(first.term, EventID{}, EventID{Height: highest}, oldestFirst, 1)) != 1 {
+		if settle(t, a); slices.Contains(listsOf(a), v.lists[0]) || len(v.postings(EventID{}, EventID{Height: highest}, oldestFirst, 1, first.term)) != 1 {
 			t.Errorf("the posting is not found, and the lists are %+v", listsOf(a))
 		}
 	})
@@ -189,7 +189,7 @@ func TestFewNewReferencesAreLookedForInAList(t *testing.T) {
 	read := 0
 	for i := range tries {
 		_, err := a.look(1, func(v *view) {
-			if v.postings(referenceTerm(chain.Key{}, chain.ReferenceHash{byte(i), byte(i >> 8)}), EventID{}, EventID{Height: highest}, newestFirst, 1); v.reader != nil {
+			if v.postings(EventID{}, EventID{Height: highest}, newestFirst, 1, referenceTerm(chain.Key{}, chain.ReferenceHash{byte(i), byte(i >> 8)})); v.reader != nil {
 				read++
 			}
 		})

@@ -163,7 +163,7 @@ func (a *Archive) newestMove(t term, first, since uint64, matches func(Move) boo
 	defer r.close()
 	for until, certain := (EventID{Height: highest}), true; ; {
 		var newest []posting
-		whole, err := a.look(since, func(v *view) { newest = v.postings(t, EventID{Height: first}, until, newestFirst, 1) })
+		whole, err := a.look(since, func(v *view) { newest = v.postings(EventID{Height: first}, until, newestFirst, 1, t) })
 		if certain = certain && whole; err != nil || len(newest) == 0 {
 			return Move{}, false, cmp.Or(err, a.vouchAbsence(certain, since))
 		}

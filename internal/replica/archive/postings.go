@@ -99,9 +99,9 @@ func sortByTerm(postings []posting) []posting {
 
 // list is some postings in order. It never changes.
 type list struct {
-	Range                       // All are of these blocks, which are of one run.
-	name                 uint64 // No two lists of an index ever have the same.
-	postings, references uint64 // It has so many in all, and so many of references.
+	Range                             // All are of these blocks, which are of one run.
+	name                       uint64 // No two lists of an index ever have the same.
+	postings, keys, references uint64 // It has so many in all, and so many of those two kinds of term.
 }
 
 // pagePostings is how many a page holds. A lookup decodes a whole page.
@@ -141,7 +141,10 @@ func (w *listWriter) add(p posting) {
 	w.page = binary.AppendUvarint(w.page, p.height-before.height)
 	w.page = binary.AppendUvarint(w.page, uint64(p.event))
 	w.page = binary.AppendUvarint(w.page, uint64(p.source))
-	if w.last = p; p.kind() == termReference {
+	switch w.last = p; p.kind() {
+	case termKey:
+		w.keys++
+	case termReference:
 		w.references++
 	}
 	if w.postings++; w.postings%pagePostings == 0 {
@@ -185,6 +188,9 @@ type listReader struct {
 
 // seek goes to the first page of a list that ends at or after a posting.
 func (r *listReader) seek(l list, p posting) {
+	if r.list == l && len(r.page) > 0 && r.page[0].compare(p) <= 0 && p.compare(r.page[len(r.page)-1]) <= 0 {
+		return
+	}
 	r.list = l
 	r.it.SetBounds(pagesOf(l.name), after(pagesOf(l.name)))
 	r.load(r.it.SeekGE(pageKey(l.name, p)))
@@ -223,10 +229,13 @@ func (r *listReader) each(l list, from, until posting, o order, yield func(posti
 	}
 }
 
-// postings returns the first so many of one term, in the blocks that the view covers, from one event up to another.
-func (v *view) postings(t term, from, until EventID, o order, limit int) (found []posting) {
-	lists, filters := v.lists, *v.d.filters.Load()
-	if limit <= 0 || !slices.ContainsFunc(lists, func(l list) bool { return l.mayHave(t, from, until, filters) }) {
+// postings returns the first so many of some terms, in the blocks that the view covers, from one event up to another.
+func (v *view) postings(from, until EventID, o order, limit int, terms ...term) (found []posting) {
+	filters := *v.d.filters.Load()
+	mayHaveAny := func(l list) bool {
+		return slices.ContainsFunc(terms, func(t term) bool { return l.mayHave(t, from, until, filters) })
+	}
+	if limit <= 0 || !slices.ContainsFunc(v.lists, mayHaveAny) {
 		return nil
 	}
 	r := v.listReader()
@@ -238,16 +247,18 @@ func (v *view) postings(t term, from, until EventID, o order, limit int) (found 
 		inOrder = slices.Backward[[]list]
 	}
 	for _, l := range inOrder(v.lists) {
-		if !l.mayHave(t, from, until, filters) {
-			continue
-		}
-		enough := len(found) + limit
-		r.each(l, t.at(from), t.at(until), o, func(p posting) bool {
-			if v.covered.has(p.height) {
-				found = append(found, p)
+		for _, t := range terms {
+			if !l.mayHave(t, from, until, filters) {
+				continue
 			}
-			return len(found) != enough
-		})
+			enough := len(found) + limit
+			r.each(l, t.at(from), t.at(until), o, func(p posting) bool {
+				if v.covered.has(p.height) {
+					found = append(found, p)
+				}
+				return len(found) != enough
+			})
+		}
 		// Lists may overlap, so a later one can still have a posting that comes sooner.
 		if found = firstOf(found, o, limit); len(found) == limit && o == newestFirst {
 			from = found[limit-1].eventID()
@@ -260,10 +271,15 @@ func (v *view) postings(t term, from, until EventID, o order, limit int) (found 
 }
 
 func (l list) mayHave(t term, from, until EventID, filters map[uint64]filter) bool {
-	if l.Last < from.Height || l.First > until.Height {
+	switch {
+	case l.Last < from.Height || l.First > until.Height:
 		return false
+	case t.kind() == termKey:
+		return l.keys > 0
+	case t.kind() == termReference:
+		return l.references > 0 && filters[l.name].mayHave(t)
 	}
-	return t.kind() != termReference || l.references > 0 && filters[l.name].mayHave(t)
+	return true
 }
 
 // firstOf sorts postings by their events, drops repeats, and keeps the first so many.

@@ -4,26 +4,33 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// moveReader reads moves for one query, which holds no view meanwhile. It keeps open the block that it last read from.
+// moveReader reads moves for one query, which holds no view meanwhile. It keeps the last file open, and the last group.
 //
 // It reads only a move's group, and holds that against the hash which the index has of the block. If anything is
 // amiss it reads the whole block as any other reader would, so damage is found, counted and mended in one place.
 type moveReader struct {
-	a       *Archive
-	height  uint64
-	summary summary
-	stored  *storedBlock // It is nil if it is not open.
+	a *Archive
+
+	file  vfs.File // It is nil if none is open.
+	first uint64   // This is the file's first height.
+
+	summary summary      // The rest is of this block.
+	stored  *storedBlock // It is nil until its slot has been read.
+	number  int          // This is the number of cut, if that has been read.
+	cut     cutGroup
 	whole   *chain.Block // It is set once a group could not be read by itself.
 }
 
 func (r *moveReader) close() {
-	if r.stored != nil {
-		_ = r.stored.file.Close() // It was only read.
+	if r.file != nil {
+		_ = r.file.Close() // It was only read.
+		r.file = nil
 	}
-	*r = moveReader{a: r.a}
 }
 
 // move reports that there is none only if the archive has let go of the block.
@@ -37,9 +44,8 @@ func (r *moveReader) move(height, place uint64) (Move, bool, error) {
 
 // from returns at least one move, and at most so many, from a place to the end of its group.
 func (r *moveReader) from(height, place uint64, most int) (_ moves, kept bool, _ error) {
-	if r.height != height {
-		r.close()
-		r.height, r.summary = height, r.a.summary(height)
+	if r.summary.height != height {
+		r.summary, r.stored, r.cut, r.whole = r.a.summary(height), nil, cutGroup{}, nil
 	}
 	skipped := int(place % groupMoves)
 	found, err := r.group(int(place/groupMoves), min(skipped+most, groupMoves))
@@ -64,7 +70,7 @@ func (r *moveReader) group(number, count int) (moves, error) {
 		if err == nil {
 			return found, nil
 		}
-		if r.whole, err = r.a.Block(r.height); err != nil {
+		if r.whole, err = r.a.Block(r.summary.height); err != nil {
 			return moves{}, err
 		}
 	}
@@ -75,25 +81,38 @@ func (r *moveReader) group(number, count int) (moves, error) {
 }
 
 func (r *moveReader) groupAlone(number, count int) (moves, error) {
-	packed, err := r.packedGroup(number)
-	if err != nil {
-		return moves{}, err
+	if r.cut.plain == nil || r.number != number {
+		packed, err := r.packedGroup(number)
+		if err != nil {
+			return moves{}, err
+		}
+		cut, err := openGroup(r.summary.hash, number, packed)
+		if err != nil {
+			return moves{}, err
+		}
+		r.cut, r.number = cut, number
 	}
-	g, err := openGroup(r.summary.hash, number, packed)
-	if err != nil {
-		return moves{}, err
-	}
-	columns, err := chain.DecodeColumns(g.columns, count)
-	return moves{columns, g.counters, r.height}, err
+	columns, err := chain.DecodeColumns(r.cut.columns, count)
+	return moves{columns, r.cut.counters, r.summary.height}, err
 }
 
 func (r *moveReader) packedGroup(number int) (packed []byte, err error) {
+	height := r.summary.height
 	if r.summary.groupsInIndex {
-		_, err = r.a.look(r.height, func(v *view) { packed = v.get(r.height, bulkKey(r.height, bulkGroup, uint64(number))) })
+		_, err = r.a.look(height, func(v *view) { packed = v.get(height, bulkKey(height, bulkGroup, uint64(number))) })
 		return packed, err
 	}
+	if first := height - height%segmentBlocks; r.file == nil || r.first != first {
+		r.close()
+		path, _ := r.a.blocks.locate(height)
+		file, err := r.a.fs.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		r.file, r.first = file, first
+	}
 	if r.stored == nil {
-		if r.stored, err = r.a.blocks.open(r.height); err != nil {
+		if r.stored, err = readSlot(r.file, int64(height%segmentBlocks*slotSize)); err != nil {
 			return nil, err
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	postingBytes = 17
 	// groupOverhead is the most that packing adds for each group: its offset, its checksum, its counters, its columns' lengths and the compressor's.
 	groupOverhead = 64
+	// assetBytes is the most that a move of another asset than dollars adds: the asset's id, its books in the outcome, and a posting for the fee.
+	assetBytes = 32 + 28 + indexSlack*postingBytes
 	// indexSlack allows for pruned keys whose run is still in use, and for lists that have been merged and still take room.
 	// It is an allowance, and not a bound that Pebble promises.
 	indexSlack = 1.5
@@ -89,7 +91,7 @@ func moveBytes(extras chain.Extras) (sale, withdrawal float64) {
 	for i := range b.Entries {
 		b.Entries[i].Move = extras.On(chain.Withdraw{To: chain.Key{1}, Amount: math.MaxUint64})
 	}
-	return sale, (storedBytes(b) - empty) / sample
+	return sale, (storedBytes(b)-empty)/sample + assetBytes
 }
 
 // ExodusBytes is the room for a withdrawal by each of the most accounts, and for its payout.

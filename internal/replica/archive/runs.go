@@ -102,7 +102,10 @@ func (c contents) encode() (w wire.Writer) {
 	w.U32(indexVersion)
 	wire.WriteList(&w, c.covered, Range.write)
 	wire.WriteList(&w, c.runs, func(r run, w *wire.Writer) { r.write(w); w.U64(r.name); w.U64(r.bytes) })
-	wire.WriteList(&w, c.lists, func(l list, w *wire.Writer) { l.write(w); w.U64(l.name); w.U64(l.postings); w.U64(l.references) })
+	wire.WriteList(&w, c.lists, func(l list, w *wire.Writer) {
+		l.write(w)
+		*w = appendNumbers(*w, l.name, l.postings, l.keys, l.references)
+	})
 	w.U64(c.nextList)
 	return w
 }
@@ -117,7 +120,9 @@ func decodeContents(value []byte) (c contents, _ error) {
 	}
 	c.covered = wire.ReadList(r, 16, readRange)
 	c.runs = wire.ReadList(r, 32, func(r *wire.Reader) run { return run{readRange(r), r.U64(), r.U64()} })
-	c.lists = wire.ReadList(r, 40, func(r *wire.Reader) list { return list{readRange(r), r.U64(), r.U64(), r.U64()} })
+	c.lists = wire.ReadList(r, 20, func(r *wire.Reader) list {
+		return list{readRange(r), readNumber(r), readNumber(r), readNumber(r), readNumber(r)}
+	})
 	c.nextList = r.U64()
 	return c, r.Done()
 }
