@@ -1,8 +1,12 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -46,24 +50,32 @@ func (w *Wallet) readPurse(ctx context.Context, a *api.Account) (purseBalance, *
 }
 
 // otherBalances has a line for each purse that holds something, or may.
-func (w *Wallet) otherBalances(ctx context.Context, purses []*api.Account) (all []purseBalance, text string, _ error) {
-	for _, a := range purses {
-		b, held, err := w.readPurse(ctx, a)
-		if err != nil {
-			return nil, "", err
-		}
-		all = append(all, b)
-		newest := held.Held()
-		if b.Unconfirmed != nil {
-			newest = *b.Unconfirmed
-		}
-		if held == nil {
-			text += fmt.Sprintf("Also     %s on the ledger\n", a.Value())
-		} else if a.Units > 0 || newest > 0 {
-			text += fmt.Sprintf("Also     %s on the ledger, and %s in Kestrel\n", a.Value(), a.Asset.Chain().Format(newest))
-		}
+func (w *Wallet) otherBalances(ctx context.Context, purses []*api.Account) ([]purseBalance, string, error) {
+	all, lines := make([]purseBalance, len(purses)), make([]string, len(purses))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(pursesAtOnce)
+	for i, a := range purses {
+		asking.Go(func() (err error) {
+			all[i], _, err = w.readPurse(ctx, a)
+			lines[i] = all[i].line()
+			return err
+		})
 	}
-	return all, text, nil
+	err := asking.Wait()
+	return all, strings.Join(lines, ""), err
+}
+
+// Anyone can open a purse of each asset for a key, so they are not asked for one by one.
+const pursesAtOnce = 8
+
+func (b purseBalance) line() string {
+	switch d, newest := chain.Denomination(b.Asset), cmp.Or(b.Unconfirmed, b.Kestrel); {
+	case newest == nil:
+		return fmt.Sprintf("Also     %s on the ledger\n", d.Of(b.Ledger))
+	case b.Ledger > 0 || *newest > 0:
+		return fmt.Sprintf("Also     %s on the ledger, and %s in Kestrel\n", d.Of(b.Ledger), d.Of(*newest))
+	}
+	return ""
 }
 
 // assetBalance is Balance for another asset than dollars.
