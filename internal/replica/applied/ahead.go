@@ -1,9 +1,11 @@
 package applied
 
 import (
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -22,9 +24,22 @@ type Overlap struct {
 
 func (o Overlap) worthwhile(messages int) bool { return o.Patience > 0 && messages > o.Above }
 
+// executed is a block that the ledger shows, and that is yet to be kept or undone.
+type executed struct {
+	ledger.Ended
+	forms func() (encoded []byte, _ archive.Packed) // They are worked out once.
+}
+
+func newExecuted(ended ledger.Ended) executed {
+	return executed{ended, sync.OnceValues(func() ([]byte, archive.Packed) {
+		encoded := ended.Block.Encode()
+		return encoded, archive.Pack(ended.Block, encoded)
+	})}
+}
+
 // tentative is an executed block that awaits its commit. It owns both locks, and so does whoever takes it out of [Chain.tentative].
 type tentative struct {
-	ledger.Ended
+	executed
 	timer *time.Timer
 }
 
@@ -69,21 +84,21 @@ func (a *Chain) Release() {
 }
 
 // takeHeld returns the block with a header, and both locks, if that block is held. It undoes any other.
-func (a *Chain) takeHeld(h chain.Header) (_ ledger.Ended, found bool) {
+func (a *Chain) takeHeld(h chain.Header) (_ executed, found bool) {
 	t := a.tentative.Swap(nil)
 	if t == nil {
-		return ledger.Ended{}, false
+		return executed{}, false
 	}
 	if t.Block.Header != h {
 		a.giveUp(t)
-		return ledger.Ended{}, false
+		return executed{}, false
 	}
 	t.timer.Stop()
-	return t.Ended, true
+	return t.executed, true
 }
 
 func (a *Chain) hold(ended ledger.Ended) {
-	t, stored := &tentative{Ended: ended}, make(chan struct{})
+	t, stored := &tentative{executed: newExecuted(ended)}, make(chan struct{})
 	t.timer = time.AfterFunc(a.Overlap.Patience, func() {
 		if <-stored; a.tentative.CompareAndSwap(t, nil) {
 			a.giveUp(t)
@@ -91,6 +106,7 @@ func (a *Chain) hold(ended ledger.Ended) {
 	})
 	a.tentative.Store(t)
 	close(stored)
+	go t.forms()
 }
 
 func (a *Chain) giveUp(t *tentative) {

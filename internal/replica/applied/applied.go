@@ -186,27 +186,27 @@ func (a *Chain) Apply(at consensus.Position, data []byte) error {
 }
 
 // execute runs a committed block, unless that has been done ahead. If it succeeds, it leaves both locks held for keep.
-func (a *Chain) execute(at consensus.Position, data []byte) (ledger.Ended, error) {
+func (a *Chain) execute(at consensus.Position, data []byte) (executed, error) {
 	if ended, found := a.takeHeld(chain.EncodedHeader(data)); found {
 		a.Committed.Set(archive.LogPosition{Height: ended.Block.Height, Position: at})
 		return ended, nil
 	}
 	proposed, err := chain.DecodeBlock(data)
 	if err != nil {
-		return ledger.Ended{}, fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
+		return executed{}, fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
 	}
 	a.Committed.Set(archive.LogPosition{Height: proposed.Height, Position: at})
 	a.lockToAdvance()
 	ended, err := a.Ledger.Rehearse(proposed.Header, proposed.Entries)
 	if err != nil {
 		a.unlockBoth()
-		return ended, fmt.Errorf("applying block %d: %w", proposed.Height, err)
+		return executed{}, fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
-	return ended, nil
+	return newExecuted(ended), nil
 }
 
 // keep makes an executed block final, archives it, and lets go of both locks.
-func (a *Chain) keep(at consensus.Position, ended ledger.Ended) error {
+func (a *Chain) keep(at consensus.Position, ended executed) error {
 	defer a.advancing.Unlock()
 	b := ended.Block
 	ended.Keep()
@@ -216,8 +216,9 @@ func (a *Chain) keep(at consensus.Position, ended ledger.Ended) error {
 	a.Inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	a.Unlock()
 
-	encoded, logPosition := b.Encode(), archive.LogPosition{Height: b.Height, Position: at}
-	if err := a.Archive.Append(b, archive.Positioned{LogPosition: logPosition, Encoded: encoded}); err != nil {
+	encoded, packed := ended.forms()
+	logPosition := archive.LogPosition{Height: b.Height, Position: at}
+	if err := a.Archive.AppendPacked(b, logPosition, packed); err != nil {
 		return err
 	}
 	a.Blocks.applied.add(b.Height, encoded)
