@@ -25,8 +25,10 @@ const (
 	// TargetWeight is so much that the paid epochs which hold it call for a record.
 	TargetWeight = 4 * mebibyte
 
-	// LeastWeight bounds the number of messages under the guard, and so the memory that they take.
+	// LeastWeight bounds the number of messages under the guard, and so the memory that a validator's histories of them take.
 	LeastWeight = 48
+	// leastTransferWeight is higher, since most of that memory goes on the balances that change, and a transfer changes two.
+	leastTransferWeight = 80
 	// PlaceWeight is more than any deposit, transfer or withdrawal weighs.
 	PlaceWeight = 128
 	// StepsPerBit is how many of the costliest steps a validator executes while it could download a bit.
@@ -86,5 +88,9 @@ func numberBits(n uint64) uint64 { return LengthBits + uint64(max(bits.Len64(n)-
 
 // Weight is what a message costs a validator without a disk. That downloads later messages while it executes earlier ones, so only the slower counts.
 func (m Message) Weight() uint64 {
-	return max(LeastWeight, m.PackedBits()+proofWeight, ceilDiv(uint64(m.Allowance), StepsPerBit))
+	least := uint64(LeastWeight)
+	if m.Kind == abi.Transfer {
+		least = leastTransferWeight
+	}
+	return max(least, m.PackedBits()+proofWeight, ceilDiv(uint64(m.Allowance), StepsPerBit))
 }

@@ -28,7 +28,7 @@ const (
 	bound  = 572 // These are the ticks among the 700 blocks.
 	blocks = 10_000
 
-	mix, lightest, heaviest = 68, 48, 122 // the weights of messages
+	mix, lightest, heaviest = 74, 48, 122 // the weights of messages
 )
 
 type setting struct {

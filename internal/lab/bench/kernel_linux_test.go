@@ -189,12 +189,11 @@ func BenchmarkAWipeAtThePeak(b *testing.B) {
 			w.offer(17_000, func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: w.Uint64()} })
 		})
 	})
-	// This takes the most memory. The messages are light, and each epoch changes every tile of the balances and the heap.
+	// This takes the most memory. The transfers are light, and each changes two tiles of the balances.
 	b.Run("spread", func(b *testing.B) {
-		w := newKernelWipe(b, c, "scattered-stores", false)
+		w := newKernelWipe(b, c, "additions", false)
 		play(w, func() {
-			w.offer(max(int(c.BlockFuel/2)/int(w.app.Fuel), 1), w.call)
-			w.offer(26_000, func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: 1} })
+			w.offer(25_000, func() chain.Move { return chain.Transfer{To: keyOf(w.someone()), Amount: 1} })
 		})
 	})
 }

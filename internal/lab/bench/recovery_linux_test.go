@@ -178,7 +178,8 @@ func (w *wipe) time() {
 	}
 	config, bytes, lastPart := w.thinLinks()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	validator.LimitProcess(min(8, runtime.GOMAXPROCS(0)), 0)
+	const defaultMemoryMiB = 1750
+	validator.LimitProcess(min(8, runtime.GOMAXPROCS(0)), defaultMemoryMiB)
 	debug.FreeOSMemory()
 	idle, harness, peak, spent, began := liveMiB(), residentMiB(), watchResident(), cpuSeconds(), time.Now()
 	p := sparring.Start(w.Context(), validator.Options{Seat: config, Disk: cache.Dir(w.TempDir()), Cores: min(8, runtime.GOMAXPROCS(0)), Log: slog.New(slog.DiscardHandler)})

@@ -37,7 +37,7 @@ func TestWhileTheGuardSlowsTrafficTheRateGetsInAndFreeWithdrawalsGetTheirShare(t
 		m.send(withdrawal, 0, true)
 	}
 	if free := m.commit(); free < 500 || free > 600 {
-		t.Errorf("a block with room for 2,237 messages took %d free withdrawals", free)
+		t.Errorf("a block with room for 1,049 of the heaviest took %d free withdrawals", free)
 	}
 	m.commit()
 	limit, going := m.limit(), m.going()

@@ -17,7 +17,8 @@ func TestAMessageWeighsItsPackedLengthOrItsSteps(t *testing.T) {
 	for m, want := range map[chain.Message]uint64{
 		{Kind: abi.Withdraw, Allowance: basic, From: 7, To: 7, Amount: 1}:                48,
 		{Kind: abi.Withdraw, Allowance: basic, From: 7, To: 7, Amount: 100_00, Seed: 99}: 49,
-		{Kind: abi.Transfer, Allowance: basic, From: 7, To: 8, Amount: 50_00}:            71,
+		{Kind: abi.Transfer, Allowance: basic, From: 7, To: 8, Amount: 50_00}:            80,
+		{Kind: abi.Withdraw, Allowance: basic, From: 7, To: 8, Amount: 50_00}:            71,
 		{Kind: abi.Deposit, Allowance: basic, From: 7, To: 8, Amount: 1 << 63}:           122,
 		{Kind: abi.Call, Allowance: basic}:                                               55,
 		{Kind: abi.Call, Allowance: 1001}:                                                126,
@@ -30,7 +31,7 @@ func TestAMessageWeighsItsPackedLengthOrItsSteps(t *testing.T) {
 
 func TestTheGuardsBucketSlowsTrafficBeforeItsRoomRunsOut(t *testing.T) {
 	w := newChain(t)
-	withdrawal, transfer := chain.Withdraw{To: bob, Amount: 1}, chain.Transfer{To: bob, Amount: 1} // Each weighs 60 bits.
+	withdrawal, transfer := chain.Withdraw{To: bob, Amount: 1}, chain.Transfer{To: bob, Amount: 1} // They weigh 60 and 80 bits.
 	takes := func(m chain.Move, want uint64) {
 		t.Helper()
 		before := w.UnrecordedWeight()
@@ -44,11 +45,11 @@ func TestTheGuardsBucketSlowsTrafficBeforeItsRoomRunsOut(t *testing.T) {
 	takes(transfer, 40_000)
 	w.Draw(12 * mebibyte)
 	takes(transfer, 0)
-	takes(transfer, 29_827) // 64 MiB in a window
+	takes(transfer, 22_370) // 64 MiB in a window
 	takes(withdrawal, 29_827)
 	leave(88*mebibyte, 64*6000)
-	takes(transfer, 100)
-	takes(transfer, 99)
+	takes(transfer, 75)
+	takes(transfer, 74)
 	takes(chain.Call{Allowance: 8 * 64 * 6000}, 0)
 	takes(withdrawal, 512)
 	leave(88*mebibyte, 0)

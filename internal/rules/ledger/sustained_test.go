@@ -146,7 +146,7 @@ func TestTheRulesSustainTheMixForHalfAnHour(t *testing.T) {
 	for name, row := range map[string]struct {
 		holdout bool
 		perS    int
-	}{"beside a holdout": {true, 12_000}, "when all vote": {false, 24_000}} {
+	}{"beside a holdout": {true, 11_500}, "when all vote": {false, 24_000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			x := newTraffic(t, row.holdout)

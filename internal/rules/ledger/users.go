@@ -112,7 +112,7 @@ type Estimate struct {
 	Free bool
 	// Purse is zero unless the move's source is one. The move then takes Units from its ledger balance.
 	Purse Account
-	Units  uint64
+	Units uint64
 	// OpensPurse says that it needs room in the inbox as a transfer does, whatever its kind.
 	OpensPurse bool
 }

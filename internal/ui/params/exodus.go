@@ -21,7 +21,7 @@ type Exodus struct {
 }
 
 // These are the weights, in bits, of a withdrawal of $100 to its sender, and of an average move of the mix in docs/guard.md.
-const usualWithdrawal, usualMove = 49, 68
+const usualWithdrawal, usualMove = 49, 74
 
 func exodusOf(c chain.Constants) Exodus {
 	x := Exodus{

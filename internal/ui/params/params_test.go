@@ -54,7 +54,7 @@ func TestANewChainsRecoveryAndExodus(t *testing.T) {
 	type figures struct{ recoveryS, steadyPerS, mixPerS, atOnce float64 }
 	for c, want := range map[chain.Constants]figures{
 		chain.ReferenceContinuousOf(chain.ProgressRules): {202, 2586, 0, 3 << 20},
-		voting: {221, 18_260, 13_158, 0}, voting.WithKernel(): {229, 18_260, 13_158, 0},
+		voting: {221, 18_260, 12_091, 0}, voting.WithKernel(): {229, 18_260, 12_091, 0},
 	} {
 		p, err := Derive(c, assumed, reference)
 		if err != nil || (figures{p.WorstRecoveryS, p.SteadyPerS, p.MixPerS, float64(p.AtOnce)}) != want || p.BurstPerS != 19_848 {
