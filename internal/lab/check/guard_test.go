@@ -13,7 +13,8 @@ func TestAMessageWeighsWhatThePageSays(t *testing.T) {
 	for want, m := range map[uint64]chain.Message{
 		48:      {Kind: abi.Withdraw, Allowance: 128, Amount: 1, Seed: 1 << 30},
 		49:      {Kind: abi.Deposit, Allowance: 128, Amount: 8192},
-		71:      {Kind: abi.Transfer, Allowance: 128, To: 1, Amount: 5000},
+		80:      {Kind: abi.Transfer, Allowance: 128, To: 1, Amount: 5000},
+		71:      {Kind: abi.Withdraw, Allowance: 128, To: 1, Amount: 5000},
 		122:     {Kind: abi.Transfer, Allowance: 128, To: 1, Amount: 1 << 63},
 		55:      {Kind: abi.Call, Allowance: 128},
 		126:     {Kind: abi.Call, Allowance: 1001},
