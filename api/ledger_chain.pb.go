@@ -239,6 +239,8 @@ type StatusResponse struct {
 	CellsSold    uint64 `protobuf:"varint,91,opt,name=cells_sold,json=cellsSold,proto3" json:"cells_sold,omitempty"`
 	// How many other assets than dollars are listed. The sums and the alarm here are of dollars alone; see Assets.
 	Assets uint32 `protobuf:"varint,100,opt,name=assets,proto3" json:"assets,omitempty"`
+	// A sentence for each asset, dollars included, whose new issuer is waiting out its notice.
+	IssuerNotices []string `protobuf:"bytes,101,rep,name=issuer_notices,json=issuerNotices,proto3" json:"issuer_notices,omitempty"`
 	// Unset unless the chain is continuous, and of edition 5 or later.
 	Witnessing    *Witnessing `protobuf:"bytes,120,opt,name=witnessing,proto3" json:"witnessing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -476,6 +478,13 @@ func (x *StatusResponse) GetAssets() uint32 {
 		return x.Assets
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetIssuerNotices() []string {
+	if x != nil {
+		return x.IssuerNotices
+	}
+	return nil
 }
 
 func (x *StatusResponse) GetWitnessing() *Witnessing {
@@ -1219,7 +1228,7 @@ const file_ledger_chain_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xef\a\n" +
+	"\rStatusRequest\"\x96\b\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -1254,7 +1263,8 @@ const file_ledger_chain_proto_rawDesc = "" +
 	"\fapplications\x18Z \x01(\rR\fapplications\x12\x1d\n" +
 	"\n" +
 	"cells_sold\x18[ \x01(\x04R\tcellsSold\x12\x16\n" +
-	"\x06assets\x18d \x01(\rR\x06assets\x126\n" +
+	"\x06assets\x18d \x01(\rR\x06assets\x12%\n" +
+	"\x0eissuer_notices\x18e \x03(\tR\rissuerNotices\x126\n" +
 	"\n" +
 	"witnessing\x18x \x01(\v2\x16.kestrel.v1.WitnessingR\n" +
 	"witnessing\"\x80\x02\n" +

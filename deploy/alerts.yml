@@ -352,12 +352,12 @@ groups:
             honest validator. If it is confirmed, any validator will pay it, or anyone can with kestrel pay-page.
 
       - alert: EscrowShort
-        expr: max(kestrel_ledger_escrow_shortfall_cents) > 0
+        expr: max(kestrel_ledger_escrow_shortfall_cents) > 0 or max(kestrel_ledger_short_assets) > 0
         labels: {severity: page}
         annotations:
           summary: The escrow cannot cover a confirmed epoch. The guest has made money, or a false claim was confirmed.
           description: >-
-            Payouts have stopped. Tell users not to deposit. kestrel debts says who is owed what. Repair the guest by an amendment if it is at
+            Payouts of that asset have stopped. Tell users not to deposit it. kestrel debts says who is owed what. Repair the guest by an amendment if it is at
             fault, and only then cover the debts with kestrel pay escrow AMOUNT. See docs/runbook/shortfall.md.
 
       - alert: ReplicaNotServing
@@ -505,7 +505,7 @@ groups:
             directory, and serves nothing until you delete that and restart it. If the disk is lost, so is that note.
 
       - alert: KestrelOwesTooMuch
-        expr: kestrel_watcher_uncovered_cents > 0 or kestrel_validator_uncovered_cents > 0
+        expr: kestrel_watcher_uncovered_cents > 0 or kestrel_validator_uncovered_cents > 0 or kestrel_watcher_uncovered_assets > 0
         labels: {severity: page}
         annotations:
           summary: Kestrel owes more than the escrow holds, so its program has made money. Stop deposits.

@@ -307,6 +307,7 @@ tests:
     input_series:
       - {series: 'kestrel_watcher_uncovered_cents{instance="sound"}', values: 0x10}
       - {series: 'kestrel_watcher_uncovered_cents{instance="minting"}', values: 0x9 1}
+      - {series: 'kestrel_watcher_uncovered_assets{instance="euros"}', values: 0x9 1}
       - {series: 'kestrel_watcher_ready{instance="sound"}', values: 1x6 0x3}
       - {series: 'kestrel_watcher_ready{instance="deaf"}', values: 0x10}
     promql_expr_test:
@@ -314,6 +315,7 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="KestrelOwesTooMuch", instance="minting"}', value: 1}
+          - {labels: '{alertname="KestrelOwesTooMuch", instance="euros"}', value: 1}
           - {labels: '{alertname="WatcherNotReady", instance="deaf"}', value: 1}
 
   - name: a guest that stopped for a moment pages, and so does a mishandled deposit

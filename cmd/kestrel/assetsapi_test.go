@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,7 +18,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/appabi"
 	"github.com/kestrel-bridge/kestrel/guest/appbuild"
@@ -69,15 +69,9 @@ func startIssuing(t *testing.T, capital uint64) *issuing {
 	x := &issuing{terminal: term, shop: chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), moves: map[string]*api.Move{}}
 	x.replica = api.NewLedgerClient(http.DefaultClient, "http://"+term.chain.Replicas[0].API)
 	x.watcher = api.NewWatcherClient(http.DefaultClient, "http://"+term.chain.Watchers[0].API)
-	authority, err := client.ReadKey(filepath.Join(term.dir, setup.AuthorityKey))
-	must(t, err)
-	x.secret, err = client.ReadKey(filepath.Join(term.dir, setup.TreasuryKey))
-	must(t, err)
+	x.secret = term.secret(setup.TreasuryKey)
 	x.id, x.issuer = answerOf(x, x.replica.Status, &api.StatusRequest{}).ChainID(), chain.KeyOf(x.secret)
-	listing := chain.ListAsset{Serial: 1, Listing: chain.Listing{Symbol: "EUR", Decimals: 3, Issuer: x.issuer}}
-	listing.Approvals = []chain.Approval{{Key: chain.KeyOf(authority), Signature: chain.Signature(ed25519.Sign(authority, listing.ToSign(x.id)))}}
-	x.euro = listing.Listing.Denomination()
-	x.send("listing", listing)
+	x.euro = x.list("EUR", 3)
 	must(t, x.app.UnmarshalText([]byte(x.send("deploy", chain.Deploy{Image: changer(), Room: chain.Room{MaxFee: 100}}).Id)))
 	call := chain.Call{App: x.app, Allowance: 20_000, Argument: 6, Payee: chain.Holder{Key: x.shop, Asset: x.euro.ID}}
 	for i, m := range []chain.Move{
@@ -86,9 +80,17 @@ func startIssuing(t *testing.T, capital uint64) *issuing {
 	} {
 		x.send(m.Kind().String(), chain.WithSum(m, x.euro.Of([]uint64{1_000_000, 500_000, 40_000, 3_000, 90, 11, 200}[i]).Sum()))
 	}
-	_, err = term.ledger().AwaitWithdrawal(term.ctx, x.idOf("withdraw"), func(*api.Withdrawal) {})
+	_, err := term.ledger().AwaitWithdrawal(term.ctx, x.idOf("withdraw"), func(*api.Withdrawal) {})
 	must(t, err)
 	return x
+}
+
+func (x *issuing) list(symbol string, decimals uint8) chain.Denomination {
+	authority, serial := x.terminal.secret(setup.AuthorityKey), answerOf(x, x.replica.Assets, &api.AssetsRequest{}).Serial
+	m := chain.ListAsset{Serial: serial + 1, Listing: chain.Listing{Symbol: symbol, Decimals: decimals, Issuer: x.issuer}}
+	m.Approvals = []chain.Approval{{Key: chain.KeyOf(authority), Signature: chain.Signature(ed25519.Sign(authority, m.ToSign(x.id)))}}
+	x.send("listing", m)
+	return m.Listing.Denomination()
 }
 
 // answerOf asks again for as long as a daemon says that it is not ready.
@@ -272,5 +274,36 @@ func TestAProviderBuysOnlyAnAssetThatItsOperatorHasNamed(t *testing.T) {
 	x.feedOf(x.shop, "EUR", 0)
 	if s := x.receiptOf(&api.AttestRequest{About: &api.AttestRequest_Id{Id: x.moves["sale"].Id}}).Statement; s["paid_amount"] != "9.490" {
 		t.Errorf("its receipt says %v", s)
+	}
+}
+
+// The restore loses an asset, and another then gets its number and the indexes of its purses.
+func TestARestoreTurnsNoAssetIntoAnother(t *testing.T) {
+	x := startIssuing(t, 0)
+	restore := x.backUp()
+	trade := func(symbol string) (asset chain.Denomination, purse uint32) {
+		asset = x.list(symbol, 0)
+		call := chain.Call{App: x.app, Allowance: 20_000, Argument: 6, Payee: chain.Holder{Key: x.shop, Asset: asset.ID}, MaxAccountFee: 100, Room: chain.Room{Cells: 4, MaxFee: 100}}
+		for _, m := range []chain.Move{chain.Mint{To: x.issuer, MaxAccountFee: 100}, chain.Deposit{To: x.issuer}, call} {
+			x.send(m.Kind().String(), chain.WithSum(m, asset.Of(50).Sum()))
+		}
+		read := answerOf(x, x.watcher.Read, &api.ReadRequest{Chain: x.id.String(), App: x.app.String(), Length: 1})
+		if feed := x.feedOf(x.shop, symbol, 0); len(read.Holdings) != 2 || read.Holdings[1].Value() != asset.Of(44) || !slices.Equal(feed, []string{"adjustment +6 -0"}) {
+			t.Errorf("the application holds %v, and the shop's feed of %s is %q", read.Holdings, symbol, feed)
+		}
+		return asset, x.account(x.shop, symbol).Index
+	}
+	lost, index := trade("GBP")
+	restore()
+	if _, again := trade("JPY"); again != index {
+		t.Fatalf("the shop's purse is account %d, where the lost one was %d", again, index)
+	}
+	expiry := answerOf(x, x.replica.Status, &api.StatusRequest{}).Height + 100
+	late := chain.Envelope{Chain: x.id, Expiry: expiry, Moves: []chain.Move{chain.WithSum(chain.Transfer{To: x.shop}, lost.Of(1).Sum())}}.Sign(x.secret)
+	if answer, err := x.ledger().Deliver(x.ctx, late); answer.Reason != chain.UnknownAsset && !errors.Is(err, chain.UnknownAsset) {
+		t.Errorf("a transfer of the lost asset is answered %v, %v", answer.Reason, err)
+	}
+	if status := answerOf(x, x.watcher.Status, &api.WatcherStatusRequest{}); status.Alarm != "" || len(status.AssetAlarms) > 0 {
+		t.Errorf("the watcher says %v", status)
 	}
 }

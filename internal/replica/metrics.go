@@ -126,8 +126,15 @@ func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
 	s.Flag("record_due", "1 while a state could be recorded, if a majority of the replicas held it.", l.RecordDue())
 	s.Gauge("escrow_cents", "The money that backs Kestrel's balances.", float64(l.Totals().Escrow))
 	s.Gauge("escrow_shortfall_cents", "What the escrow lacks to pay its debts, or a confirmed epoch.", float64(l.Lacking()))
-	s.Gauge("debts", "The withdrawals and refunds that the escrow owes, and could not pay.", float64(len(l.Debts())))
+	s.Gauge("debts", "The withdrawals and refunds that the escrow of dollars owes, and could not pay.", float64(len(l.Debts())))
 	s.Gauge("debts_cents", "Their sum.", float64(l.DebtSum()))
+	short := 0
+	for asset := 1; asset < l.Assets(); asset++ {
+		if l.LackingOf(chain.AssetNumber(asset)) > 0 {
+			short++
+		}
+	}
+	s.Gauge("short_assets", "The other assets than dollars whose escrows cannot pay their debts.", float64(short))
 	s.Gauge("seats", "The seats that are taken.", float64(len(l.Seats())))
 	claims := 0
 	if g := l.Game(); g != nil {

@@ -34,3 +34,31 @@ func BenchmarkAFullEpoch(b *testing.B) {
 		b.ReportMetric(time.Since(closed).Seconds(), "close-s")
 	}
 }
+
+// BenchmarkCountingABlock times what a watcher does after each block to know the sum of every asset: 3 million
+// users, of whom each has a purse of one of 400 assets, and 2,000 transfers between purses that are far apart.
+func BenchmarkCountingABlock(b *testing.B) {
+	const users = 3_000_000
+	assets := make([]chain.AssetNumber, 2*users)
+	for i := range users {
+		assets[users+i] = chain.AssetNumber(1 + i%400)
+	}
+	start, program, err := machine.Genesis(guest.Kernel(), slices.Repeat([]uint64{1000}, 2*users), assets...)
+	if err != nil {
+		b.Fatal(err)
+	}
+	live, _ := machine.NewLive(start, program, 32)
+	for i := range chain.Account(2000) {
+		from := users + i*1499
+		live.Append(chain.Message{Kind: abi.Transfer, From: from, To: from + 1200, Amount: 1}.Chunk())
+	}
+	if live.CatchUp(b.Context()) != nil {
+		b.FailNow()
+	}
+	before := balancesIn(start, true)
+	for b.Loop() {
+		if sums := before.after(live).sums(); sums.Of(400) != 1000*users/400 {
+			b.Fatalf("there are %d of the last asset", sums.Of(400))
+		}
+	}
+}

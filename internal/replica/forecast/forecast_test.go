@@ -122,6 +122,7 @@ func TestAWithdrawalIsPaidOnlyIfItsPagePaidIt(t *testing.T) {
 		{&api.Payout{To: "ann", Amount: 25_00}, "paid: The money is in"},
 		{&api.Payout{To: "ann", Amount: 26_00}, "paid: The recipient got $26.00"},
 		{&api.Payout{To: "ann", Amount: 1}, "rejectedmispaid: The recipient got only $0.01 of the $25.00"},
+		{&api.Payout{To: "ann", Units: 25_00, Asset: api.NewDenomination(chain.Listing{Symbol: "JPY"}.Denomination())}, "rejectedmispaid: The recipient got nothing"},
 		{&api.Payout{To: "thief", Amount: 25_00}, "rejectedmispaid: The recipient got nothing"},
 	} {
 		o := Settled(abi.Accepted, tc.paid, &api.Payout{To: "ann", Amount: 25_00})

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // Assets implements api.LedgerHandler.
@@ -50,6 +51,16 @@ func describeAsset(l *ledger.Ledger, now forecast.View, a ledger.Asset) *api.Ass
 		described.MintsFrom = a.MintsFrom
 	}
 	return described
+}
+
+// issuerNotices are in every status, since a notice helps only those who see it.
+func issuerNotices(l *ledger.Ledger) (notices []string) {
+	for number := range chain.AssetNumber(l.Assets()) {
+		if a := l.AssetAt(number); a.MintsFrom != ledger.Stopped && a.MintsFrom > l.Height()+1 {
+			notices = append(notices, fmt.Sprintf("%s may mint %s after %s.", a.Issuer, a.Name(), phrase.Blocks(a.MintsFrom-l.Height()-1, l.Constants().BlockTime)))
+		}
+	}
+	return notices
 }
 
 // FindAsset takes a request's id or symbol, which is empty for dollars.

@@ -99,6 +99,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
 		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), l.Constants().AccountPrice(l.Accounts())
 		describeTerms(l, answer)
+		answer.IssuerNotices = issuerNotices(l)
 		answer.Witnessing = q.Witnessing(l)
 		answer.Applications, answer.CellsSold, answer.Assets = l.Applications(), l.CellsSold(), uint32(l.Assets()-1)
 		now := q.forecast(l)

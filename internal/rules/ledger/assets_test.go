@@ -233,10 +233,23 @@ func TestACallPaysFromItsPurseAndNamesItsPayeeByKey(t *testing.T) {
 	}
 }
 
-// A restore undoes a listing, and another asset then gets its number.
 func TestAMoveThatOutlivesARestoreNeverMovesAnotherAsset(t *testing.T) {
-	w := newWorld(t, kernelConstants())
-	w.expect(chain.OK, stranger, w.listing(chain.Listing{Symbol: "EUR", Decimals: 2, Issuer: bob}))
-	w.expect(chain.UnknownAsset, alice, in(eur, 5, chain.Mint{To: alice, MaxAccountFee: anyFee}))
-	w.expect(chain.UnknownAsset, alice, chain.Call{App: w.deploy(), Allowance: 9000, Payee: chain.Holder{Key: alice, Asset: eur}, MaxAccountFee: anyFee})
+	lost, w := withAssets(t, kernelConstants()), newWorld(t, kernelConstants())
+	if asset, _ := lost.Asset(eur); asset.Number != 1 {
+		t.Fatalf("euros are asset %d", asset.Number)
+	}
+	// The ledger goes back to its first block. Other euros then get that number, and the same keys get purses at the same indexes.
+	if err := lost.Restore(w.Snapshot()); err != nil || lost.Assets() != 1 || lost.Accounts() != w.Accounts() {
+		t.Fatalf("the restore leaves %d assets and %d accounts: %v", lost.Assets(), lost.Accounts(), err)
+	}
+	other := chain.Listing{Symbol: "EUR", Decimals: 6, Issuer: alice}
+	w.Ledger = lost.Ledger
+	w.expect(chain.OK, stranger, w.listing(other))
+	w.expect(chain.OK, alice, in(other.ID(), 5000, chain.Mint{To: alice, MaxAccountFee: anyFee}))
+	call := chain.Call{App: w.deploy(), Allowance: 9000}
+	for _, m := range []chain.Move{chain.Mint{To: alice}, chain.Burn{}, chain.Pay{To: alice}, chain.Deposit{To: alice}, chain.Withdraw{To: alice}, call} {
+		w.expect(chain.UnknownAsset, alice, in(eur, 5, m))
+	}
+	call.Payee = chain.Holder{Key: alice, Asset: eur}
+	w.expect(chain.UnknownAsset, alice, call)
 }

@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -189,5 +191,28 @@ func TestASaleOfAnAssetCostsItsProviderNoDollarsAndIsRepaidInThatAsset(t *testin
 	}
 	if w.settleAs(false, accepted(seller, 500)); w.has(alice, eur) != 4010 || w.has(pauper, eur) != 490 {
 		t.Errorf("the provider ends with %d, and the seller with %d", w.has(alice, eur), w.has(pauper, eur))
+	}
+}
+
+func TestAChainOfEdition4ListsAssetsOnceItHasMovedToTheKernel(t *testing.T) {
+	c := beforeVotes()
+	c.TraceBits, c.UnbondBlocks = kernelConstants().TraceBits, 3
+	w := newWorld(t, c)
+	w.genesis.GuestDigest, w.genesis.Program.Contract = sha256.Sum256(guest.ELF()), abi.RefundContract
+	w.Ledger = w.fresh()
+	w.expect(chain.OK, stranger, w.amendment(w.proposal(func(t *chain.Terms) {
+		withImage(t, []byte{1})
+		t.Constants, t.Program.Contract = c.WithKernel(), abi.KernelContract
+		t.Guest = chain.GuestHash(t.Program, t.Image)
+	}), authority))
+	w.expect(chain.OK, stranger, chain.Piece{Data: []byte{1}})
+	w.until(func(o *chain.Outcome) bool { return o.Amended.NoticeLeft == 0 })
+	w.expect(chain.NotEnabled, stranger, w.listing(euros))
+	w.closeOne()
+	w.expect(chain.OK, stranger, w.listing(euros))
+	w.expect(chain.OK, alice, in(eur, 50, chain.Mint{To: alice, MaxAccountFee: anyFee}))
+	w.expect(chain.OK, alice, in(eur, 20, chain.Deposit{To: alice}))
+	if w.reload(); w.Books(1) != (chain.Books{Asset: 1, Supply: 50, Escrow: 20}) {
+		t.Errorf("the books are %+v", w.Books(1))
 	}
 }

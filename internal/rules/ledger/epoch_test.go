@@ -167,7 +167,7 @@ func (w *world) tell(b *chain.Block) {
 			w.t.Fatalf("the close is %+v, and the blocks tell %+v", c, open)
 		}
 		open.ClosedAt, open.Start, open.Inbox = b.Height, c.Start, c.Inbox
-		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1, Contract: w.genesis.Program.Contract}})
+		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1, Contract: w.TermsOf(c.Epoch + 1).Program.Contract}})
 	}
 	for _, c := range o.Confirmations() {
 		e, game := epoch(c.Epoch), c.Epoch
