@@ -1,6 +1,8 @@
 package validator_test
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -133,4 +135,36 @@ func TestTheBrakeHoldsForAnOfferInWhichTheGuestMakesMoney(t *testing.T) {
 		o.Escrow += 1000
 		w.expectReply(o, truth)
 	})
+}
+
+// stallingLog holds up whoever logs a message, until a channel is closed.
+type stallingLog struct {
+	slog.Handler
+	message string
+	until   <-chan struct{}
+}
+
+func (stallingLog) Enabled(context.Context, slog.Level) bool { return true }
+
+func (l stallingLog) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == l.message {
+		<-l.until
+	}
+	return nil
+}
+
+func TestVotesOnACommittedEpochBeforeItHasTheHistory(t *testing.T) {
+	play(t, func(w *world) {
+		w.othersAgree()
+		o, _ := w.options()
+		finish, ends := make(chan struct{}), map[uint64]chain.StateRoot{}
+		defer close(finish)
+		o.Log = slog.New(stallingLog{slog.DiscardHandler, "executed an epoch", finish})
+		w.start(o)
+		w.blocks(3)
+		w.votingBlock(ends)
+		if b := w.votingBlock(ends); b.Outcome.Confirmed == nil {
+			w.Error("the epoch is not settled")
+		}
+	}, voting)
 }

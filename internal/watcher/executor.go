@@ -336,7 +336,7 @@ func (e *executor) finish(ctx context.Context, b *chain.Block) error {
 // Until then the block's escrow has paid what the executor still takes to be owed, so nothing may be shown.
 func (e *executor) settleOwn(b *chain.Block) {
 	out := &b.Outcome
-	if e.alarm != nil {
+	if e.alarm != nil || !out.SettlesOwn() {
 		return
 	}
 	won := out.Confirmations()

@@ -209,7 +209,8 @@ func TestEveryMessageIsReadBack(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, m := range messages() {
+	offer := seatwire.Offer{Epoch: 2, Terms: chain.Enactment{Terms: chain.Hash{1}, Since: 2}, Messages: 1, Packed: []byte{3}, Pages: []uint32{4}}
+	for _, m := range append(messages(), offer, seatwire.Reply{5}) {
 		tag, body := m.Encode()
 		f.Add(uint8(tag), body)
 	}
@@ -230,7 +231,7 @@ func FuzzDecode(f *testing.F) {
 			_, encoded = b.Encode()
 			body = body[:len(encoded)]
 		}
-		if again == seatwire.TagAsk || again == seatwire.TagWant {
+		if again == seatwire.TagAsk || again == seatwire.TagOffer || again == seatwire.TagWant {
 			sections := wire.NewReader(body[len(encoded):])
 			if sections.SectionsOrSkip(nil); sections.Done() == nil {
 				body = body[:len(encoded)]

@@ -23,6 +23,8 @@ import (
 const (
 	// mostMisses is how many offers in a row may fail before the leader stops waiting. It goes on making them, and waits again once one would have succeeded.
 	mostMisses = 2
+	// The log then names so many of the seats that are to blame, once in so many misses.
+	mostNamed, missesPerWarning = 8, 300
 	// Each page is asked of so many seats, if there are that many.
 	leastProvers, mostProvers = 3, 8
 	// All the copies of an offer take at most one part in so many of the link's time, in each block.
@@ -56,6 +58,20 @@ type offering struct {
 	accepted *Acceptance // It is nil unless all have voted in time.
 }
 
+// laggards lists the electors that have not voted in time for the end that most have.
+func (o *offering) laggards() []chain.Key {
+	var most map[chain.Key]chain.Signature
+	for _, a := range o.ends {
+		if len(a.Signatures) > len(most) {
+			most = a.Signatures
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(o.Electors), func(owner chain.Key) bool {
+		_, voted := most[owner]
+		return voted
+	})
+}
+
 // owedReply is what a line may still send about the last offer that it was sent.
 type owedReply struct {
 	due   bool
@@ -67,7 +83,10 @@ type owedReply struct {
 func (h *Hearer) MakeOffer(o Offer, seats []*Seat) (_ Relay, wait bool) {
 	l := h.lead
 	if l.offering != nil && l.offering.accepted == nil {
-		l.misses++
+		if l.misses++; l.misses%missesPerWarning == mostMisses {
+			late := l.offering.laggards()
+			h.Log.Warn("some electors do not vote on offers in time, so each withdrawal takes a block more", "electors", len(late), "owners", late[:min(len(late), mostNamed)])
+		}
 	}
 	l.offering = nil
 	var direct [][]*Line
@@ -191,9 +210,10 @@ func (h *Hearer) takeOfferedVote(owner chain.Key, m chain.Tally) {
 	if m.Vote.Start != o.Start || m.Vote.Epochs[0].Inputs != o.Inputs || !slices.Contains(o.Electors, owner) {
 		return
 	}
-	a.Signatures[owner] = m.Signers[0].Signature
-	h.Log.Debug("holds a vote on an offer", "seat", owner, "epoch", o.Epoch)
-	if len(a.Signatures) == len(o.Electors) && h.now <= o.until {
+	if h.Log.Debug("holds a vote on an offer", "seat", owner, "epoch", o.Epoch); h.now > o.until {
+		return
+	}
+	if a.Signatures[owner] = m.Signers[0].Signature; len(a.Signatures) == len(o.Electors) {
 		slices.SortFunc(a.Pages, func(p, q chain.PayPage) int { return int(p.Number) - int(q.Number) })
 		o.accepted, h.lead.misses = a, 0
 	}

@@ -214,3 +214,10 @@ func TestAGameOnASettledEpochGoesOnUntilItIsSettledToo(test *testing.T) {
 	t.says("Epoch 2 is confirmed. Every seat that is waited for voted for its result")
 	equal(test, "decided", t.describe().Decided, true)
 }
+
+func TestAnEpochThatItsOwnBlockSettledNeedsNoReplay(t *testing.T) {
+	root := chain.Hash{1}.String()
+	m, err := newMirror(&api.StatusResponse{Height: 9, Constants: api.NewConstants(chain.Reference())}, &api.Epoch{Number: 2, Closed: 6, Confirmed: 6, Start: root, Inbox: root, End: root})
+	must(t, err)
+	equal(t, "settled", m.settled() && m.decided(), true)
+}

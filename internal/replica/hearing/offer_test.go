@@ -1,0 +1,149 @@
+package hearing
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// offerTo is an offer of epoch 3, which has one page.
+func offerTo(electors ...chain.Key) Offer {
+	return Offer{seatwire.Offer{Epoch: 3, Start: inputs.Start, Packed: make([]byte, 1000), Pages: []uint32{0}}, chain.Hash{3}, electors, 600 * ms}
+}
+
+func voteOnOffer(end chain.StateRoot) chain.Tally {
+	return chain.Tally{Vote: chain.Vote{First: 3, Start: inputs.Start, Epochs: []chain.VotedEpoch{{Inputs: chain.Hash{3}, End: end}}}, Signers: make([]chain.Signer, 1)}
+}
+
+var offeredPage = chain.PayPage{Epoch: 3, Page: new(chain.Page)}
+
+func (b *table) reply(l *Line, moves ...chain.Move) {
+	b.t.Helper()
+	for _, m := range moves {
+		b.must(b.Reply(l, chain.AppendMove(nil, m)))
+	}
+}
+
+func TestAnOfferIsAcceptedOnlyWithEveryElectorsVoteForOneEnd(t *testing.T) {
+	b := leading(t, votingList())
+	first, second, other := b.connect(honest, truth), b.connect(liar(0), truth), b.connect(liar(1), truth)
+	twin, _ := first.seat.Connect(1)
+	b.must(twin.Back(backing(truth)))
+	if relay, wait := b.MakeOffer(offerTo(honest, liar(0)), b.seats); !wait || len(relay.Owners) > 0 || other.TakeOffer() != nil || twin.TakeOffer() == nil {
+		t.Fatalf("it relays to %v, or offers to the wrong lines", relay.Owners)
+	}
+	b.reply(second, offeredPage, voteOnOffer(trueEnd))
+	b.reply(first, voteOnOffer(chain.StateRoot{'x'}))
+	b.TakeMove(Move{CallID{b.followed().Term, noCall}, liar(1), voteOnOffer(trueEnd)}, 2)
+	if late := b.lead.offering.laggards(); b.Accepted() != nil || len(late) != 1 {
+		t.Fatalf("it is accepted, or %v are to blame", late)
+	}
+	b.reply(twin, voteOnOffer(trueEnd))
+	if a := b.Accepted(); a == nil || a.Vote.Epochs[0].End != trueEnd || len(a.Pages) != 1 || len(b.pool.moves) > 0 {
+		t.Fatalf("it has accepted %+v, and pooled %d moves", a, len(b.pool.moves))
+	}
+}
+
+func TestALineMaySendOnlyOneReplyToEachOffer(t *testing.T) {
+	for name, c := range map[string]struct {
+		moves []chain.Move
+		want  error
+	}{
+		"a second vote": {[]chain.Move{voteOnOffer(trueEnd), voteOnOffer(trueEnd)}, ErrUnasked},
+		"a second page": {[]chain.Move{offeredPage, offeredPage}, ErrWrong},
+		"a claim":       {[]chain.Move{claimOf(lie)}, ErrWrong},
+		"no signer":     {[]chain.Move{chain.Tally{Vote: voteOnOffer(trueEnd).Vote}}, ErrWrong},
+	} {
+		b := leading(t, votingList())
+		l, last := b.connect(honest, truth), len(c.moves)-1
+		b.MakeOffer(offerTo(honest), b.seats)
+		b.reply(l, c.moves[:last]...)
+		if err := b.Reply(l, chain.AppendMove(nil, c.moves[last])); !errors.Is(err, c.want) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+// Someone on the path may hold a reply back for any time. That must cost the seat neither its line nor a turn.
+func TestALineThatOwesAReplyGetsNoOtherOfferAndLosesNothing(t *testing.T) {
+	b := leading(t, votingList())
+	l := b.connect(honest, truth)
+	b.MakeOffer(offerTo(honest), b.seats)
+	l.TakeOffer()
+	for range 5 {
+		b.pass(2 * time.Second)
+		if relay, _ := b.MakeOffer(offerTo(honest), b.seats); !slices.Equal(relay.Owners, []chain.Key{honest}) || l.TakeOffer() != nil || b.Behind(l) {
+			t.Fatalf("it relays to %v", relay.Owners)
+		}
+	}
+	b.reply(l, offeredPage, voteOnOffer(trueEnd))
+}
+
+func TestNoOfferIsMadeWhoseCopiesWouldCrowdTheLink(t *testing.T) {
+	b := leading(t, votingList())
+	l, o := b.connect(honest, truth), offerTo(honest)
+	b.LinkRate = float64(len(o.Packed)) * offerLinkParts / 3
+	if _, wait := b.MakeOffer(o, b.seats); wait || l.TakeOffer() != nil {
+		t.Error("the offer is made")
+	}
+}
+
+func TestAFollowerRelaysOnlyItsLeadersNewOffer(t *testing.T) {
+	b := newTable(t)
+	b.called(10, votingList())
+	l, relay := b.connect(honest, truth), Relay{offerTo().Offer, []chain.Key{honest}}
+	b.TakeRelay(holder(2).Key, relay, 0, b.seats)
+	if b.TakeRelay(holder(1).Key, relay, 2*time.Second, b.seats); l.TakeOffer() != nil {
+		t.Fatal("it passes on another replica's offer, or an old one")
+	}
+	b.TakeRelay(holder(1).Key, relay, 0, b.seats)
+	b.reply(l, voteOnOffer(trueEnd))
+	due := Move{b.followed(), honest, voteOnOffer(trueEnd)}
+	if sent := sentOf[Move](b); len(sent) != 1 || sent[0].Key() == due.Key() || len(b.pool.moves) > 0 {
+		t.Errorf("it floods %+v, which could displace a vote that is due", sent)
+	}
+}
+
+func TestEveryPageOfAnOfferIsAskedOfSeveralSeats(t *testing.T) {
+	for seats := 1; seats <= 400; seats += 1 + seats/4 {
+		for count := range uint32(seatwire.MaxOfferPages + 1) {
+			pages, provers := chain.PagesOf(128*count, 0), map[uint32]int{}
+			for i := range seats {
+				share := shareOfPages(pages, i, seats)
+				for _, page := range slices.Compact(slices.Sorted(slices.Values(share))) {
+					provers[page]++
+				}
+			}
+			for _, page := range pages {
+				if n := provers[page]; n < min(seats, leastProvers) || n > mostProvers {
+					t.Fatalf("of %d pages and %d seats, page %d is asked of %d", count, seats, page, n)
+				}
+			}
+		}
+	}
+}
+
+func FuzzOffers(f *testing.F) {
+	relay := Relay{offerTo().Offer, []chain.Key{honest}}.Encode()
+	f.Add(relay, chain.AppendMove(nil, offeredPage))
+	f.Add(relay, chain.AppendMove(nil, voteOnOffer(trueEnd)))
+	f.Fuzz(func(t *testing.T, relayBytes, reply []byte) {
+		follower, leader := newTable(t), leading(t, votingList())
+		follower.called(10, votingList())
+		for _, b := range []*table{follower, leader} {
+			l := b.connect(honest, truth)
+			if relay, err := DecodeRelay(relayBytes); b == leader {
+				b.MakeOffer(offerTo(honest, liar(0)), b.seats)
+			} else if err == nil {
+				b.TakeRelay(holder(1).Key, relay, 0, b.seats)
+			}
+			if _ = b.Reply(l, reply); b.Accepted() != nil || len(b.pool.moves) > 0 { // An error only resets the line.
+				t.Fatal("one seat's reply has an effect")
+			}
+		}
+	})
+}
