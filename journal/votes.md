@@ -158,4 +158,4 @@ A vote makes the longest backing 2.2 KB longer. So a connection that does not ha
 1. **A seat that comes back with an empty bucket** is promised nothing until that is full. Under its full budgets it may never get there.
 2. **The brake is short:** about 70 s, where withholding an endorsement gave a window. [Four ways to lengthen it](absentees-and-newcomers.md#the-brake-stays-short) were weighed.
 3. **A dormant seat costs one more window** when its chain is amended to votes, since every bucket starts full. Starting it empty could outvote an honest seat that is about to come back.
-4. **The offer.** A vote on an open epoch would be a run whose last inbox is not yet committed.
+4. **The offer** has [since been built](the-offer.md).
