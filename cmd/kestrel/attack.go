@@ -65,6 +65,7 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	byEpoch := c.Group.Epoch > 0
 	c.Group.Epoch = cmp.Or(c.Group.Epoch, status.OpenEpoch)
 	options := attack.Options{SeatPorts: c.SeatPorts, Cores: c.Cores, Log: slog.Default()}
 	if status.Amendments.GetSince() > 0 {
@@ -80,7 +81,7 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 		}
 		defer func() { err = errors.Join(err, options.Record.Close()) }()
 	}
-	plan := attack.Plan{Seed: c.Seed, Dishonest: dishonest, Groups: []attack.Group{c.Group}}
+	plan := attack.Plan{ByEpoch: byEpoch, Seed: c.Seed, Dishonest: dishonest, Groups: []attack.Group{c.Group}}
 	attacker, err := attack.New(plan, g, options)
 	if err != nil {
 		return err

@@ -190,7 +190,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	if err != nil {
 		return fmt.Errorf("fetching the recorded state: %w", err)
 	}
-	if recorded.Number >= a.lastEpoch && !a.constants.Continuous() {
+	if recorded.Number >= a.lastEpoch && (a.plan.ByEpoch || !a.constants.Continuous()) {
 		return fmt.Errorf("epoch %d is decided already", a.lastEpoch)
 	}
 	from := recorded.Closed + 1

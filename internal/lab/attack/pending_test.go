@@ -37,3 +37,10 @@ func TestLiarsJoinAfterARecordedEpochThatVotesSettled(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochThatIsNamedIsAttackedOnAContinuousChainToo(t *testing.T) { // bug 3720
+	p := Plan{ByEpoch: true, Dishonest: 1, Groups: []Group{{Epoch: 7, Epochs: 2, Claims: 2}}}
+	if r := p.rosters(chain.ReferenceContinuous()); len(r) != 2 || r[0].Epoch != 7 || r[1].Epoch != 8 {
+		t.Errorf("its rosters are %+v", r)
+	}
+}

@@ -31,6 +31,9 @@ import (
 
 // Plan is all the attacks of a run.
 type Plan struct {
+	// ByEpoch has the groups of a continuous chain begin with their Epoch, even if that has closed, and not at their time.
+	ByEpoch bool
+
 	Seed      uint64
 	Dishonest int // validators, from whom the groups draw their members
 	Groups    []Group
@@ -215,7 +218,7 @@ func (p Plan) rosters(c chain.Constants) []roster {
 }
 
 // shares has a roster for each epoch of each group. On a continuous chain all have the epoch 0 until their time
-// comes. So they share one bench, as they should, since a quota there counts the bonds in all the pending epochs.
+// comes, unless the plan goes by epoch. So they share one bench, as they should, since a quota there counts the bonds in all the pending epochs.
 func (p Plan) shares(c chain.Constants) (rosters []roster) {
 	for i, whole := range p.Groups {
 		whole = whole.inferred(c)
@@ -223,7 +226,9 @@ func (p Plan) shares(c chain.Constants) (rosters []roster) {
 		for n := range epochs {
 			g := whole
 			g.Claims, g.Lies = (g.Claims+epochs-1-n)/epochs, max((g.Lies+epochs-1-n)/epochs, min(g.Lies, 1))
-			if c.Continuous() {
+			if c.Continuous() && p.ByEpoch {
+				g.Epoch += uint64(n)
+			} else if c.Continuous() {
 				g.Epoch = 0
 			}
 			rosters = append(rosters, roster{Group: g, index: len(rosters), group: i})
