@@ -52,3 +52,46 @@ func TestTheModelAndTheLedgerTakeTheSameAppendices(t *testing.T) {
 	}
 	seen.want(t, 3)
 }
+
+func TestTheModelFindsPlantedErrorsInAppendices(t *testing.T) {
+	w := newVoters(t, 4, true)
+	w.appends = true
+	for range 200 {
+		w.offer(w.drawBlock(false))
+	}
+	// The random leader leaves out settlements, and a vacated seat may go on splitting.
+	if found := w.replayVotes(func(*model, []*chain.Block) {}); slices.ContainsFunc(found, func(v Violation) bool {
+		return v.Rule != SlowSettlement && v.Rule != UnbondedMove
+	}) {
+		t.Fatal(found)
+	}
+	if !slices.ContainsFunc(w.built, func(b *chain.Block) bool { return b.Outcome.SettlesOwn() }) {
+		t.Fatal("no block has settled its own epoch")
+	}
+	// Each plant edits the blocks that settle their own epochs, and is told where the appendix is.
+	for name, planted := range map[string]struct {
+		rule  Rule
+		plant func(entries []chain.Entry, at int) []chain.Entry
+	}{
+		"an elector's vote is missing": {WrongSettlement, func(all []chain.Entry, at int) []chain.Entry { return slices.Delete(all, at+1, at+2) }},
+		"a user's move follows it": {WrongSettlement, func(all []chain.Entry, at int) []chain.Entry {
+			return slices.Insert(all, at+1, chain.Entry{Sender: key(alice), Move: chain.Withdraw{To: key(bob), Amount: 3}})
+		}},
+		"a block has two":                {WrongSettlement, func(all []chain.Entry, at int) []chain.Entry { return slices.Insert(all, at, all[at]) }},
+		"an open epoch is voted on":      {WrongTally, func(all []chain.Entry, at int) []chain.Entry { return slices.Delete(all, at, at+1) }},
+		"it was meant for another block": {IllegalMove, func(all []chain.Entry, at int) []chain.Entry { all[at].Move = chain.Appendix{}; return all }},
+		"the votes are on another inbox": {WrongTally, func(all []chain.Entry, at int) []chain.Entry {
+			transfer := chain.Entry{Sender: key(alice), Expiry: all[at].Move.(chain.Appendix).Height, Move: chain.Transfer{To: key(bob), Amount: 1}}
+			return slices.Insert(all, slices.IndexFunc(all, func(e chain.Entry) bool { return e.Move.Kind().Game() }), transfer)
+		}},
+	} {
+		found := w.replayVotes(inBlocks(func(b *chain.Block) {
+			if b.Outcome.SettlesOwn() {
+				b.Entries = planted.plant(b.Entries, slices.IndexFunc(b.Entries, func(e chain.Entry) bool { return e.Move.Kind() == chain.KindAppendix }))
+			}
+		}))
+		if !hasRule(found, planted.rule) {
+			t.Errorf("when %s, it finds %v", name, found)
+		}
+	}
+}
