@@ -157,6 +157,7 @@ func (c *checker) checkRolls() {
 // measureRequests takes the waits from the request, over the whole run. It leaves out withdrawals that were bought.
 func (c *checker) measureRequests(r *Report, settled settlements, t traffic, firstDormant uint64) {
 	var all, later []float64
+	var atOnce int
 	for epoch, withdrawals := range settled {
 		for number, s := range withdrawals {
 			asked, timed := t.requests[epoch][uint32(number)]
@@ -168,9 +169,12 @@ func (c *checker) measureRequests(r *Report, settled settlements, t traffic, fir
 			if firstDormant > 0 && s.saved > firstDormant {
 				later = append(later, wait)
 			}
-			raise(&r.RequestWaitMax, s.settled-s.saved)
+			if raise(&r.RequestWaitMax, s.settled-s.saved); s.settled == s.saved {
+				atOnce++
+			}
 		}
 	}
+	r.SameBlockShare = float64(atOnce) / float64(max(len(all), 1))
 	r.RequestWaitP50S, r.RequestWaitP99S, r.DormantWaitP50S = percentile(all, 50), percentile(all, 99), percentile(later, 50)
 }
 

@@ -30,7 +30,9 @@ type Report struct {
 	RequestWaitP99S float64 `json:"request_wait_p99_s"`
 	RequestWaitMax  uint64  `json:"request_wait_max"`   // in blocks, from the one that saved it
 	DormantWaitP50S float64 `json:"dormant_wait_p50_s"` // of those saved after a seat first became dormant
-	requests        []requestWait
+	// SameBlockShare is that of those withdrawals which the block that saved them also settled.
+	SameBlockShare float64 `json:"same_block_share"`
+	requests       []requestWait
 
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`

@@ -89,6 +89,7 @@ type Limits struct {
 	RequestWaitP50S    *float64 `toml:"request_wait_p50_s"`
 	RequestWaitP99S    *float64 `toml:"request_wait_p99_s"`
 	RequestWaitMax     *float64 `toml:"request_wait_max"`
+	SameBlockShare     *float64 `toml:"same_block_share"`
 	DormantWaitP50S    *float64 `toml:"dormant_wait_p50_s"`
 	AgreedEpochs       *float64 `toml:"agreed_epochs"`
 	SettledEpochs      *float64 `toml:"settled_epochs"`
