@@ -10,8 +10,8 @@ import (
 // A new reference is in no list, and to find that out would take a read in each. So a list's references also
 // have a Bloom filter, in memory. Filters are made from the lists after each start, and a list that has none is simply read.
 const (
-	filterBits = 12 // for each reference, which lets 1 in 200 others pass
-	// mostFilterBytes is room for 358 million references. Beyond that the largest lists go without, since any filter spares one read.
+	filterBits = 16 // for each reference, which lets 1 in 1,000 others pass
+	// mostFilterBytes is room for 268 million references. Beyond that the largest lists go without, since any filter spares one read.
 	mostFilterBytes = 512 << 20
 )
 
@@ -20,30 +20,53 @@ type filter [][8]uint64
 
 func filterLines(references uint64) uint64 { return references*filterBits/512 + 1 }
 
-// locate returns a term's line, and a number that has its place in each word. Sorted terms fill the lines in order.
-func (f filter) locate(t term) (line *[8]uint64, places uint64) {
+// line returns a term's. Sorted terms fill the lines in order.
+func (f filter) line(t term) *[8]uint64 {
 	number, _ := bits.Mul64(uint64(t)<<(64-termBits), uint64(len(f)))
-	return &f[number], uint64(t) * 0x9e3779b97f4a7c15 >> 16
+	return &f[number]
+}
+
+// bitsOf returns a term's bit in each word of its line.
+func bitsOf(t term) (set [8]uint64) {
+	places := uint64(t) * 0x9e3779b97f4a7c15 >> 16
+	for i := range set {
+		set[i] = 1 << (places >> (6 * i) % 64)
+	}
+	return set
 }
 
 func (f filter) add(t term) {
-	line, places := f.locate(t)
-	for i := range line {
-		line[i] |= 1 << (places >> (6 * i) % 64)
+	line := f.line(t)
+	for i, bit := range bitsOf(t) {
+		line[i] |= bit
 	}
 }
 
-// mayHave is true of every term if there is no filter.
-func (f filter) mayHave(t term) bool {
-	if f == nil {
-		return true
+// withReference returns the lists that may have one. Each line that it reads misses the processor's caches, so it
+// finds them all first, and then reads them in a loop so short that those misses overlap.
+func withReference(t term, lists []list, filters map[uint64]filter) (passed []list) {
+	lines, set, anything := make([]*[8]uint64, 0, 64), bitsOf(t), bitsOf(t)
+	for _, l := range lists {
+		line := &anything
+		if f := filters[l.name]; f != nil {
+			line = f.line(t)
+		}
+		lines = append(lines, line)
 	}
-	line, places := f.locate(t)
-	all := uint64(1)
-	for i, word := range line {
-		all &= word >> (places >> (6 * i) % 64)
+	firsts := make([]uint64, 0, 64)
+	for _, line := range lines {
+		firsts = append(firsts, line[0])
 	}
-	return all == 1
+	for i, line := range lines {
+		lacking := set[0] &^ firsts[i]
+		for word := 1; word < len(set); word++ {
+			lacking |= set[word] &^ line[word]
+		}
+		if lacking == 0 && lists[i].references > 0 {
+			passed = append(passed, lists[i])
+		}
+	}
+	return passed
 }
 
 // filtered is the lists that are to have filters, the smallest first.

@@ -201,7 +201,7 @@ func TestFewNewReferencesAreLookedForInAList(t *testing.T) {
 }
 
 func TestTheLargestListsGoWithoutFiltersOnceThoseFillTheirRoom(t *testing.T) {
-	lists := []list{{name: 0, references: 300e6}, {name: 1, references: 100e6}, {name: 2}, {name: 3, references: 200e6}, {name: 4, references: 9}}
+	lists := []list{{name: 0, references: 300e6}, {name: 1, references: 100e6}, {name: 2}, {name: 3, references: 150e6}, {name: 4, references: 9}}
 	if got := filtered(lists, mostFilterBytes); !slices.Equal(got, []list{lists[4], lists[1], lists[3]}) {
 		t.Errorf("these have filters: %+v", got)
 	}

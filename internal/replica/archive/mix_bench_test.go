@@ -123,6 +123,36 @@ func BenchmarkLargeMerge(b *testing.B) {
 	b.ReportMetric(float64(d.db.Metrics().Total().TablesSize)/size, "kept/B")
 }
 
+// BenchmarkNewReference looks for new references among -millions. It makes only their postings: 16 full runs, and 9 small lists as an open run has.
+func BenchmarkNewReference(b *testing.B) {
+	a, err := Open(vfs.Default, b.TempDir(), testChain, slog.New(slog.DiscardHandler))
+	must(b, err)
+	defer a.Close()
+	x, heapBefore := newMix(true), liveHeap()
+	for i := range uint64(16 + 9) {
+		postings := make([]posting, map[bool]int{true: *exodusMillions * 1e6 / 16, false: mixMoves}[i < 16])
+		at, gap := 0.0, float64(1<<termBits)/float64(len(postings))/1.05
+		for j := range postings { // The gaps are those of sorted hashes.
+			at += gap * x.random.ExpFloat64()
+			postings[j] = posting{term: termReference + term(at) + term(x.random.Uint32N(16)), height: 1 + 2*leastRunBlocks*i}
+		}
+		plant(b, a, postings...)
+	}
+	settle(b, a)
+	must(b, a.index.current.Load().db.Flush())
+	heap := liveHeap() - heapBefore
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	start := threadTime(b)
+	for b.Loop() {
+		if _, found, err := a.MoveByReference(chain.Key{}, x.reference(), 1); found || err != nil {
+			b.Fatal(found, err)
+		}
+	}
+	b.ReportMetric(float64((threadTime(b)-start).Nanoseconds())/1e3/float64(b.N), "processor-µs/op")
+	b.ReportMetric(heap/1e6, "heap-MB")
+}
+
 // savedMove is a withdrawal that a benchmark looks for.
 type savedMove struct {
 	chain.Entry

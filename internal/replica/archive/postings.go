@@ -231,11 +231,7 @@ func (r *listReader) each(l list, from, until posting, o order, yield func(posti
 
 // postings returns the first so many of some terms, in the blocks that the view covers, from one event up to another.
 func (v *view) postings(from, until EventID, o order, limit int, terms ...term) (found []posting) {
-	filters := *v.d.filters.Load()
-	mayHaveAny := func(l list) bool {
-		return slices.ContainsFunc(terms, func(t term) bool { return l.mayHave(t, from, until, filters) })
-	}
-	if limit <= 0 || !slices.ContainsFunc(v.lists, mayHaveAny) {
+	if limit <= 0 || len(v.listsFor(terms)) == 0 {
 		return nil
 	}
 	r := v.listReader()
@@ -246,9 +242,9 @@ func (v *view) postings(from, until EventID, o order, limit int, terms ...term) 
 	if o == newestFirst {
 		inOrder = slices.Backward[[]list]
 	}
-	for _, l := range inOrder(v.lists) {
+	for _, l := range inOrder(v.listsFor(terms)) { // The view may have newer lists by now.
 		for _, t := range terms {
-			if !l.mayHave(t, from, until, filters) {
+			if l.Last < from.Height || l.First > until.Height || t.kind() == termKey && l.keys == 0 {
 				continue
 			}
 			enough := len(found) + limit
@@ -270,16 +266,12 @@ func (v *view) postings(from, until EventID, o order, limit int, terms ...term) 
 	return found
 }
 
-func (l list) mayHave(t term, from, until EventID, filters map[uint64]filter) bool {
-	switch {
-	case l.Last < from.Height || l.First > until.Height:
-		return false
-	case t.kind() == termKey:
-		return l.keys > 0
-	case t.kind() == termReference:
-		return l.references > 0 && filters[l.name].mayHave(t)
+// listsFor leaves out those that are known to lack a reference.
+func (v *view) listsFor(terms []term) []list {
+	if len(terms) == 1 && terms[0].kind() == termReference {
+		return withReference(terms[0], v.lists, *v.d.filters.Load())
 	}
-	return true
+	return v.lists
 }
 
 // firstOf sorts postings by their events, drops repeats, and keeps the first so many.
