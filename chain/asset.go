@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -30,12 +30,15 @@ type Listing struct {
 	Issuer   Key    `json:"issuer"` // the first one
 }
 
-var symbolPattern = regexp.MustCompile(`^[A-Z][A-Z0-9]{1,11}$`)
+func isSymbol(text string) bool {
+	const capitals = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	return len(text) >= 2 && len(text) <= 12 && strings.Trim(text, capitals+digits) == "" && !isDigits(text[:1])
+}
 
 // Validate says why no chain can list the asset.
 func (l Listing) Validate() error {
 	switch {
-	case !symbolPattern.MatchString(l.Symbol):
+	case !isSymbol(l.Symbol):
 		return errors.New("a symbol has 2 to 12 capital letters or digits, and starts with a letter")
 	case slices.Contains([]string{DollarSymbol, "DOLLAR", "DOLLARS", "CENT", "CENTS"}, l.Symbol):
 		return fmt.Errorf("%s would be taken for the chain's own dollars", l.Symbol)

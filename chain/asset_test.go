@@ -24,7 +24,7 @@ func TestEachAssetIsWrittenAndReadInItsOwnUnits(t *testing.T) {
 		}
 	}
 	for d, texts := range map[chain.Denomination][]string{
-		euro: {"$25", "1.005", "1,000", "1,000.5", ".5", "5.", "-1", "1e3", "", "25 EUR"}, yen: {"1.0", "1,000"}, gold: {"18446744.073709551616"},
+		euro: {"$25", "1.005", "1,000", "1,000.5", "1000,000.00", "1,00.00", ",100.00", "1.2.3", "1 0", ".5", "5.", "-1", "1e3", "", "25 EUR"}, yen: {"1.0", "1,000"}, gold: {"18446744.073709551616"},
 	} {
 		for _, text := range texts {
 			if units, err := d.Parse(text); err == nil {

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 )
@@ -81,9 +80,9 @@ func (d Denomination) Places() int {
 
 // Plain writes "2400.05", which people, programs and spreadsheets all read as a number.
 func (d Denomination) Plain(units uint64) string {
-	digits := fmt.Sprintf("%0*d", d.Places()+1, units)
-	point := len(digits) - d.Places()
-	return strings.TrimSuffix(digits[:point]+"."+digits[point:], ".")
+	text := fmt.Sprintf("%0*d", d.Places()+1, units)
+	point := len(text) - d.Places()
+	return strings.TrimSuffix(text[:point]+"."+text[point:], ".")
 }
 
 // Format writes "$2,400.05" or "2,400.05 EUR".
@@ -99,9 +98,25 @@ func (d Denomination) Format(units uint64) string {
 	return text + " " + d.Symbol
 }
 
-// An amount needs a digit before its point, because a shell turns an unquoted $5.00 into .00. It may
-// have commas only as Format writes them, with a point and every place, because in much of the world 1,000 means one.
-var amountPattern = regexp.MustCompile(`^(\d+(\.\d+)?|\d{1,3}(,\d{3})+\.\d+)$`)
+const digits = "0123456789"
+
+func isDigits(text string) bool { return text != "" && strings.Trim(text, digits) == "" }
+
+// isNumber wants a digit before the point, because a shell turns an unquoted $5.00 into .00. It takes commas
+// only as Format writes them, with a point and every place, because in much of the world 1,000 means one.
+func (d Denomination) isNumber(text string) bool {
+	whole, fraction, hasPoint := strings.Cut(text, ".")
+	groups := strings.Split(whole, ",")
+	for i, group := range groups {
+		if !isDigits(group) || i > 0 && len(group) != 3 {
+			return false
+		}
+	}
+	if len(groups) > 1 && (len(groups[0]) > 3 || !hasPoint || len(fraction) != d.Places()) {
+		return false
+	}
+	return !hasPoint || isDigits(fraction) && len(fraction) <= d.Places()
+}
 
 // Parse reads a decimal number, such as 25 or 25.50, and returns units. It never rounds. Only dollars may have a dollar sign.
 func (d Denomination) Parse(text string) (uint64, error) {
@@ -110,7 +125,7 @@ func (d Denomination) Parse(text string) (uint64, error) {
 		number = strings.TrimPrefix(text, "$")
 	}
 	whole, fraction, _ := strings.Cut(number, ".")
-	if !amountPattern.MatchString(number) || len(fraction) > d.Places() || strings.Contains(whole, ",") && len(fraction) < d.Places() {
+	if !d.isNumber(number) {
 		return 0, fmt.Errorf("%q is not an amount; write %s", text, d.howToWrite())
 	}
 	units, err := strconv.ParseUint(strings.ReplaceAll(whole, ",", "")+fraction+strings.Repeat("0", d.Places()-len(fraction)), 10, 64)

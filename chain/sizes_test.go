@@ -24,7 +24,7 @@ func TestEachSizeIsThatOfAnEncoding(t *testing.T) {
 	}
 	for name, size := range map[string][2]int{
 		"the shortest move":       {minMoveSize, len(AppendMove(nil, Stake{}))},
-		"the longest user's move": {KindWithdraw.MaxSize(), len(AppendMove(nil, Withdraw{Quotes: make([]Quote, MaxQuotes)}))},
+		"the longest user's move": {KindWithdraw.MaxSize(), len(AppendMove(nil, Withdraw{InAsset: Sum{Asset: AssetID{1}}, Quotes: make([]Quote, MaxQuotes)}))},
 		"the shortest entry":      {minEntrySize, written(Entry{Move: Stake{}}.write)},
 		"the shortest name":       {MinNameSize, written(Name{Kind: KindPayPage}.Write)},
 		"a node":                  {NodeSize, written(Node{}.Write)},
