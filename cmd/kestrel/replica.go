@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/sys/collector"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/hugepages"
 )
 
 type replicaCmd struct {
@@ -20,7 +21,7 @@ func (c *replicaCmd) Run(ctx context.Context) error {
 	// Most of the heap is accounts, which have no pointers, so collecting sooner costs little.
 	// But a small heap would then be collected several times in each busy block.
 	if os.Getenv("GOGC") == "" {
-		collector.Policy{LeastPercent: 50, LeastGarbage: 192 << 20, SmallHeapLimit: 896 << 20, HugePages: true}.Keep()
+		collector.Policy{LeastPercent: 50, LeastGarbage: 192 << 20, SmallHeapLimit: 896 << 20, AfterEach: hugepages.Ask}.Keep()
 	}
 	return c.Settings.Logged(os.Stderr, func(log *slog.Logger) error { return replica.Run(ctx, c.Settings, log) })
 }

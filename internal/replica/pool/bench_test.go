@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/collector"
+	"github.com/kestrel-bridge/kestrel/internal/sys/hugepages"
 )
 
 // BenchmarkExodus has only withdrawals, from senders of whom a few are far busier than the rest.
@@ -44,7 +45,7 @@ func BenchmarkMix(b *testing.B) {
 	})
 }
 
-var asAReplica = sync.OnceFunc(collector.Policy{LeastPercent: 50, HugePages: true}.Keep)
+var asAReplica = sync.OnceFunc(collector.Policy{LeastPercent: 50, AfterEach: hugepages.Ask}.Keep)
 
 // benchmarkBlocks reports the processor time of the steps that a leader takes one after another, for each move.
 func benchmarkBlocks(b *testing.B, c chain.Constants, draw func(busy, anyone func() chain.Key) (chain.Key, chain.Move)) {

@@ -18,13 +18,9 @@ type Policy struct {
 	SmallHeapLimit int64
 	// Limit is the operator's, in bytes. If it is not positive, the environment's holds.
 	Limit int64
-	// HugePages asks Linux to keep a large heap in pages of 2 MiB, which many systems do only if asked. That suits a
-	// daemon that reads large tables at random, since each read would otherwise also miss in the page tables. See journal/pipeline.md.
-	HugePages bool
+	// AfterEach, if it is set, is told after each collection how many bytes are live. It must not wait.
+	AfterEach func(live uint64)
 }
-
-// leastForHugePages is the live heap below which they would add more to the memory than they gain.
-const leastForHugePages = 96 << 20
 
 // Keep has the process follow the policy for good. Call it only once.
 func (p Policy) Keep() {
@@ -62,8 +58,8 @@ func (p Policy) adjust(last pace) {
 	if next.percent != last.percent {
 		debug.SetGCPercent(next.percent)
 	}
-	if p.HugePages && live[0].Value.Uint64() >= leastForHugePages {
-		go adviseHugePages()
+	if p.AfterEach != nil {
+		p.AfterEach(live[0].Value.Uint64())
 	}
 	// An object with a pointer is never packed together with others, which could keep it alive.
 	runtime.AddCleanup(new(*byte), p.adjust, next)

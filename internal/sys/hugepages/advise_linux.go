@@ -1,4 +1,4 @@
-package collector
+package hugepages
 
 import (
 	"slices"
@@ -15,8 +15,8 @@ var advised struct {
 	start, end uintptr
 }
 
-// adviseHugePages asks the kernel for huge pages under whatever the heap has grown by. A kernel that refuses costs only speed.
-func adviseHugePages() {
+// advise asks the kernel for huge pages under whatever the heap has grown by. A kernel that refuses costs only speed.
+func advise() {
 	advised.Lock()
 	defer advised.Unlock()
 	self, err := procfs.Self()

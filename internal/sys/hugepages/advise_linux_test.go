@@ -1,4 +1,4 @@
-package collector
+package hugepages
 
 import (
 	"testing"
