@@ -80,6 +80,7 @@ type Attacker struct {
 
 	lastOffered uint64 // the newest epoch that a stand-in has been offered
 	offeredAt   time.Duration
+	appended    uint64 // the newest epoch that its own block has settled, which no liar had the chance to claim
 }
 
 type key struct {

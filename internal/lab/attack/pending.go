@@ -102,7 +102,9 @@ func (a *Attacker) closeEpoch(b *chain.Block, t *truth) *campaign {
 
 // takeContinuous handles a block. It returns errOver when there will be no more orders.
 func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []order, err error) {
-	a.height = b.Height
+	if a.height = b.Height; b.Outcome.SettlesOwn() {
+		a.appended = b.Outcome.Epoch
+	}
 	for _, e := range b.Entries {
 		switch move := e.Move.(type) {
 		case chain.Claim:
@@ -152,7 +154,7 @@ func (a *Attacker) awaits(s *squad) bool { return s.Epoch == 0 || s.Epoch > a.de
 func (a *Attacker) sendIn(epoch uint64, suits func(*squad) bool) {
 	served := map[int]bool{}
 	for i, s := range a.squads {
-		if missed := s.Epoch; a.retry && !a.awaits(s) && s.Claims > 0 && !s.hasLied() {
+		if missed := s.Epoch; (a.retry || missed == a.appended) && !a.awaits(s) && s.Claims > 0 && !s.hasLied() {
 			again := s.roster
 			again.Epoch = 0
 			s = newSquad(again)

@@ -10,6 +10,7 @@ import (
 
 // vote covers the pending epochs, up to the first that the seat does not sign. If that is the oldest, a stand-in votes on a
 // confirmed epoch as a validator would, and a liar's vote is zero.
+// But where blocks settle their own epochs a liar does so too, since only an elector can keep an epoch pending, and so attack it.
 func (a *Attacker) vote(w way) chain.Vote {
 	if w.illegal || len(a.line) == 0 {
 		return chain.Vote{}
@@ -17,6 +18,9 @@ func (a *Attacker) vote(w way) chain.Vote {
 	v := a.voteOnPending(w)
 	if !v.Valid() && w.signer >= firstStandIn {
 		return a.voteOnConfirmed(a.standIns[w.signer-firstStandIn])
+	}
+	if len(a.line) == 1 && a.decided == a.appended {
+		return a.voteOnConfirmed(standIn{})
 	}
 	return v
 }

@@ -12,7 +12,7 @@ import (
 func (w *voters) drawAppendix(entries []chain.Entry, accounts []chain.Account) []chain.Entry {
 	d := w.ledger.Draft(0)
 	for _, e := range entries {
-		try(d, e)
+		_ = try(d, e) // The block is offered to both afterwards.
 	}
 	closed := d.BuildAndUndo().Outcome.Closed
 	entries = append(entries, chain.Entry{Move: chain.Appendix{Height: w.model.height + 1 + uint64(w.random.IntN(30)/29)}})
