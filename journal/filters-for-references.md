@@ -38,7 +38,7 @@ Five real replicas took the mix at 10,000 a second for 64 s, from an empty archi
 | after, the leader | 74.6 | 80.2 | 1.08 |
 | after, a follower | 53.4 | 55.8 | 1.04 |
 
-An earlier pair, whose calls were refused, gave 1.10 and 1.13.
+An earlier pair, whose calls were refused, gave 1.10 and 1.13. Two later pairs had the last row's filters, at 6,000 a second on three overloaded cores. They gave 1.05 and 1.01 at the leader, and 0.94 and 1.13 at a follower. In the last of those runs 3% of the load's moves ended in an error, whose cause was not recorded.
 
 **The ratio at 100 million is derived, and not measured on real replicas.** Each replica looks up a fifth of the references, which adds at most 0.9 µs a move. Deeper merges add at most 1.8. On top of the last two rows that is 1.11 and 1.10, or 1.14 and 1.17 on top of the earlier pair.
 

@@ -73,6 +73,8 @@ Reads on real processes, with 240,000 moves kept, so that the old index was all 
 | `Feed` of 100, of the hottest account | 13,270, 7,417, 9,178 | 11,498, 6,501, 10,482 |
 | a receipt | 3,576, 3,137, 3,643 | 2,951, 2,843, 4,074 |
 
+The drill `rot` kept every promise, and its five archives passed the audit. The golden directories of all earlier releases open, and the rolling upgrades from `fb3032d8` pass. The time to build a large index again was not measured.
+
 ## What went wrong on the way
 
 - **The first version read more slowly,** which the benchmark hid: there the old index was too large for its cache. On real processes with a small archive, a feed took 18 to 53% longer, and a withdrawal 12 to 30%.
