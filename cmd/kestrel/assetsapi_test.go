@@ -192,8 +192,18 @@ func TestTheDaemonsShowAnAssetOnlyInItsOwnFields(t *testing.T) {
 	}
 	x.checkReceipts(t)
 	x.checkApplication(t)
+	x.checkNotice(t)
 	if _, err := x.replica.Feed(x.ctx, &api.FeedRequest{Key: x.shop.String(), Asset: "GBP"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("the feed of an asset that is not listed gives %v", err)
+	}
+}
+
+func (x *issuing) checkNotice(t *testing.T) {
+	authority, m := x.terminal.secret(setup.AuthorityKey), chain.SetIssuer{Serial: 2, Issuer: x.shop}
+	m.Approvals = []chain.Approval{{Key: chain.KeyOf(authority), Signature: chain.Signature(ed25519.Sign(authority, m.ToSign(x.id)))}}
+	x.send("issuer", m)
+	if notices := answerOf(x, x.replica.Status, &api.StatusRequest{}).IssuerNotices; len(notices) != 1 || !strings.Contains(notices[0], x.shop.String()+" may mint USD") {
+		t.Errorf("an issuer of dollars has been named, and the status says %q", notices)
 	}
 }
 
