@@ -56,7 +56,7 @@ Batches and blocks are compressed with S2, each as one event, and a reader can l
 An outline is a block without its users' entries. Most rules need no more. The model, the audit and the index each read the whole blocks again, which other cores decode ahead.
 Every record goes this way, so the tests of small ones cover it. The index of moves has no pointers, and the banks are arrays. The calls now run beside the histories, and their end states must agree.
 
-A record of 1.83 million moves and 3 million accounts took 230 s of processor time and 1.7 GB, of which about 0.6 GB is the genesis. Signatures were 36%, and histories about 25%. The longest serial part was under 5%.
+A record of 1.83 million moves and 3 million accounts took 230 s of processor time and 1.7 GB. Signatures were 36%, and histories about 25%. The longest serial part was under 5%.
 
 ## What it checks of the new rules
 
@@ -67,10 +67,10 @@ A record of 1.83 million moves and 3 million accounts took 230 s of processor ti
 | appendices | its author, and likewise | its author's test | 6 |
 
 No difference was found between a page, a model and the ledger. Reading found one stale sentence, on the bucket from which an open message draws.
-The first random test of assets agreed too easily: deposits and top-ups kept every escrow full, and one page in hundreds left a debt. Its counts showed that, and it now keeps them short.
+The first random test of assets agreed too easily: deposits and top-ups kept every escrow full, and only 4 blocks of 1,800 paid one asset and owed another. Its counts showed that, and it now keeps them short.
 
 ## What went wrong
 
 - Two drills with 200 seats each, on three cores, saved nothing after four minutes. They sent 300 moves a second with no gateways. One such drill with gateways ran to its end. The stall was put down to starvation, and not traced.
-- `assets` at idle priority had eight elections, and at last a ledger that stood still. It paid in 401 assets and broke no rule of the checker's, but says nothing about waits.
+- `assets` at idle priority had seven changes of leader, and at last a ledger that stood still. It paid in 401 assets and broke no rule of the checker's, but says nothing about waits.
 - `kestrel attack` ignored `--epoch` on a continuous chain, and took whichever epoch was open once it had caught up (bug 3720). A test that raced it hung in half of its runs, and has since passed six of six.
