@@ -42,7 +42,7 @@ The stand-ins need a history only when somebody claims, so it could be made lazi
 
 ## The record
 
-Batches and blocks are compressed with S2, each as one event, and a reader can leave them on disk. That gives 250 bytes a move, or 9 GB. A format of its own for batches would have given about 350, by arithmetic, with more code.
+Batches and blocks are compressed with Snappy, each as one event, and a reader can leave them on disk. With S2, its near twin, which the linter then refused as deprecated, that gave 250 bytes a move, or 9 GB. A format of its own for batches would have given about 350, by arithmetic, with more code.
 
 ## The checker
 
@@ -74,3 +74,4 @@ The first random test of assets agreed too easily: deposits and top-ups kept eve
 - Two drills with 200 seats each, on three cores, saved nothing after four minutes. They sent 300 moves a second with no gateways. One such drill with gateways ran to its end. The stall was put down to starvation, and not traced.
 - `assets` at idle priority had seven changes of leader, and at last a ledger that stood still. It paid in 401 assets and broke no rule of the checker's, but says nothing about waits.
 - `kestrel attack` ignored `--epoch` on a continuous chain, and took whichever epoch was open once it had caught up (bug 3720). A test that raced it hung in half of its runs, and has since passed six of six.
+- In the first full `sustained-holdout` the drill's process held 12 GB, since it keeps ten epochs' histories and let its heap grow fivefold. With the mix it now lets it grow by 150%.

@@ -63,7 +63,7 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	}
 	l.SellTo(market)
 	if c.Plan.Crowded() || c.Plan.Batched() {
-		debug.SetGCPercent(load.GCPercent)
+		debug.SetGCPercent(c.Plan.GCPercent())
 	}
 	if err := record.Create(c.Record, g); err != nil {
 		return err

@@ -149,7 +149,7 @@ func (s *stage) hire(observe func(*chain.Block, []attack.Pending)) error {
 		// Thousands of calls a second make much garbage. The collector takes a quarter
 		// of the threads, so it would have every core, and the users' calls would leave late.
 		runtime.GOMAXPROCS(cores)
-		percent := debug.SetGCPercent(load.GCPercent)
+		percent := debug.SetGCPercent(s.Load.GCPercent())
 		s.onClose(func() { debug.SetGCPercent(percent) })
 	}
 	s.onClose(runtime.SetDefaultGOMAXPROCS)

@@ -20,7 +20,13 @@ import (
 )
 
 // GCPercent suits a process that sends thousands of requests a second. They would leave late while the collector ran.
-const GCPercent = 400
+// The mix needs no goroutine for each, and runs for long beside a large heap, so it gets less.
+func (c Config) GCPercent() int {
+	if !c.Crowded() && slices.ContainsFunc(c.Phases, func(p Phase) bool { return p.MovesPerS > 0 }) {
+		return 150
+	}
+	return 400
+}
 
 // Load is a plan made ready for one run on one chain.
 type Load struct {

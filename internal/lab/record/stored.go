@@ -8,7 +8,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -64,7 +64,7 @@ func (x extent) unpack() ([]byte, error) {
 	if e.U8() != kindPackedBlock {
 		e.U64()
 	}
-	data, err := s2.Decode(nil, e.Bytes())
+	data, err := snappy.Decode(nil, e.Bytes())
 	if err != nil || e.Done() != nil {
 		return nil, x.damaged()
 	}

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -126,7 +126,7 @@ func (w *Writer) SubmitEach(ctx context.Context, c *client.Client, envelopes []c
 func (w *Writer) writeBatch(kind uint8, first uint64, frames []byte) {
 	w.write(kind, func(e *wire.Writer) {
 		e.U64(first)
-		e.Bytes(s2.Encode(nil, frames))
+		e.Bytes(snappy.Encode(nil, frames))
 	})
 }
 
@@ -211,7 +211,7 @@ func (w *Writer) Served(replica string, h chain.Header) {
 
 // Block records a block's contents, which is needed only once.
 func (w *Writer) Block(b *chain.Block) {
-	w.write(kindPackedBlock, func(e *wire.Writer) { e.Bytes(s2.Encode(nil, b.Encode())) })
+	w.write(kindPackedBlock, func(e *wire.Writer) { e.Bytes(snappy.Encode(nil, b.Encode())) })
 }
 
 // Close ends the file. It fails if any event could not be written.
