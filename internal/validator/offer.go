@@ -81,9 +81,9 @@ func (v *Validator) previewOnce(ctx context.Context, o seatwire.Offer) *preview 
 	return p
 }
 
-// mayPreview reports whether all is calm, and an offer is one that a leader could make next.
+// mayPreview reports whether all is calm, and an offer is of the open epoch. One whose head has overtaken it is of the epoch before.
 func (v *Validator) mayPreview(held holdings, a agenda, o seatwire.Offer) bool {
-	if held.constants == nil || held.alarm != nil || held.uncovered > 0 || !a.calm() || o.Epoch != a.open.Epoch || o.Terms != a.OpenTerms {
+	if held.constants == nil || held.alarm != nil || held.uncovered > 0 || !a.calm() || a.open.Epoch-o.Epoch > 1 || o.Terms != a.OpenTerms {
 		return false
 	}
 	played := time.Duration(v.answered.Load())

@@ -168,3 +168,16 @@ func TestVotesOnACommittedEpochBeforeItHasTheHistory(t *testing.T) {
 		}
 	}, voting)
 }
+
+// A leader that has stopped waiting commits at once, and its head may come first by another replica. It would never wait again if the seat then passed.
+func TestVotesOnAnOfferThatItsHeadHasOvertaken(t *testing.T) {
+	play(t, func(w *world) {
+		w.othersAgree()
+		w.startAfresh()
+		ends := map[uint64]chain.StateRoot{}
+		w.calmly(6, ends)
+		o, truth := w.offerOf(abi.Withdraw, 1)
+		w.votingBlock(ends)
+		w.expectReply(o, truth)
+	}, voting)
+}
