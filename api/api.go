@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -248,6 +249,9 @@ func (e *Event) Judge(account chain.Key, verdict *VerdictResponse) {
 		e.SetSent(e.Move.Value().Units)
 	}
 }
+
+// WithdrawalHeartbeat is the longest that a sound replica leaves a call of FollowWithdrawal without a message.
+const WithdrawalHeartbeat = 5 * time.Second
 
 // Differs reports whether w holds news for someone who has seen old, which may be nil.
 func (w *Withdrawal) Differs(old *Withdrawal) bool {

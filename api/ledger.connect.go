@@ -64,6 +64,8 @@ const (
 	LedgerLookupProcedure = "/kestrel.v1.Ledger/Lookup"
 	// LedgerWithdrawalProcedure is the fully-qualified name of the Ledger's Withdrawal RPC.
 	LedgerWithdrawalProcedure = "/kestrel.v1.Ledger/Withdrawal"
+	// LedgerFollowWithdrawalProcedure is the fully-qualified name of the Ledger's FollowWithdrawal RPC.
+	LedgerFollowWithdrawalProcedure = "/kestrel.v1.Ledger/FollowWithdrawal"
 	// LedgerWithdrawalsProcedure is the fully-qualified name of the Ledger's Withdrawals RPC.
 	LedgerWithdrawalsProcedure = "/kestrel.v1.Ledger/Withdrawals"
 	// LedgerFeedProcedure is the fully-qualified name of the Ledger's Feed RPC.
@@ -115,6 +117,9 @@ type LedgerClient interface {
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
+	// FollowWithdrawal streams Withdrawal's answer, and a new one after each block that has news for its owner. It ends once the
+	// withdrawal is paid or rejected, or at once if there is none. A replica that holds too many calls fails it with "resource_exhausted".
+	FollowWithdrawal(context.Context, *FollowWithdrawalRequest) (*connect.ServerStreamForClient[FollowWithdrawalResponse], error)
 	// Withdrawals lists those that an account sent, newest first.
 	Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error)
 	// Feed lists all that has touched an account. The ledger does not know what Kestrel
@@ -236,6 +241,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Withdrawal")),
 			connect.WithClientOptions(opts...),
 		),
+		followWithdrawal: connect.NewClient[FollowWithdrawalRequest, FollowWithdrawalResponse](
+			httpClient,
+			baseURL+LedgerFollowWithdrawalProcedure,
+			connect.WithSchema(ledgerMethods.ByName("FollowWithdrawal")),
+			connect.WithClientOptions(opts...),
+		),
 		withdrawals: connect.NewClient[WithdrawalsRequest, WithdrawalsResponse](
 			httpClient,
 			baseURL+LedgerWithdrawalsProcedure,
@@ -271,27 +282,28 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 
 // ledgerClient implements LedgerClient.
 type ledgerClient struct {
-	submit      *connect.Client[SubmitRequest, SubmitResponse]
-	submitBatch *connect.Client[SubmitBatchRequest, SubmitBatchResponse]
-	submitEach  *connect.Client[SubmitBatchRequest, SubmitEachResponse]
-	follow      *connect.Client[FollowRequest, FollowResponse]
-	status      *connect.Client[StatusRequest, StatusResponse]
-	replica     *connect.Client[ReplicaRequest, ReplicaResponse]
-	account     *connect.Client[AccountRequest, AccountResponse]
-	application *connect.Client[ApplicationRequest, ApplicationResponse]
-	assets      *connect.Client[AssetsRequest, AssetsResponse]
-	seats       *connect.Client[SeatsRequest, SeatsResponse]
-	debts       *connect.Client[DebtsRequest, DebtsResponse]
-	epoch       *connect.Client[EpochRequest, EpochResponse]
-	game        *connect.Client[GameRequest, GameResponse]
-	move        *connect.Client[MoveRequest, MoveResponse]
-	lookup      *connect.Client[LookupRequest, LookupResponse]
-	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
-	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
-	feed        *connect.Client[FeedRequest, FeedResponse]
-	history     *connect.Client[HistoryRequest, HistoryResponse]
-	attest      *connect.Client[AttestRequest, AttestResponse]
-	rates       *connect.Client[RatesRequest, RatesResponse]
+	submit           *connect.Client[SubmitRequest, SubmitResponse]
+	submitBatch      *connect.Client[SubmitBatchRequest, SubmitBatchResponse]
+	submitEach       *connect.Client[SubmitBatchRequest, SubmitEachResponse]
+	follow           *connect.Client[FollowRequest, FollowResponse]
+	status           *connect.Client[StatusRequest, StatusResponse]
+	replica          *connect.Client[ReplicaRequest, ReplicaResponse]
+	account          *connect.Client[AccountRequest, AccountResponse]
+	application      *connect.Client[ApplicationRequest, ApplicationResponse]
+	assets           *connect.Client[AssetsRequest, AssetsResponse]
+	seats            *connect.Client[SeatsRequest, SeatsResponse]
+	debts            *connect.Client[DebtsRequest, DebtsResponse]
+	epoch            *connect.Client[EpochRequest, EpochResponse]
+	game             *connect.Client[GameRequest, GameResponse]
+	move             *connect.Client[MoveRequest, MoveResponse]
+	lookup           *connect.Client[LookupRequest, LookupResponse]
+	withdrawal       *connect.Client[WithdrawalRequest, WithdrawalResponse]
+	followWithdrawal *connect.Client[FollowWithdrawalRequest, FollowWithdrawalResponse]
+	withdrawals      *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
+	feed             *connect.Client[FeedRequest, FeedResponse]
+	history          *connect.Client[HistoryRequest, HistoryResponse]
+	attest           *connect.Client[AttestRequest, AttestResponse]
+	rates            *connect.Client[RatesRequest, RatesResponse]
 }
 
 // Submit calls kestrel.v1.Ledger.Submit.
@@ -430,6 +442,11 @@ func (c *ledgerClient) Withdrawal(ctx context.Context, req *WithdrawalRequest) (
 	return nil, err
 }
 
+// FollowWithdrawal calls kestrel.v1.Ledger.FollowWithdrawal.
+func (c *ledgerClient) FollowWithdrawal(ctx context.Context, req *FollowWithdrawalRequest) (*connect.ServerStreamForClient[FollowWithdrawalResponse], error) {
+	return c.followWithdrawal.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Withdrawals calls kestrel.v1.Ledger.Withdrawals.
 func (c *ledgerClient) Withdrawals(ctx context.Context, req *WithdrawalsRequest) (*WithdrawalsResponse, error) {
 	response, err := c.withdrawals.CallUnary(ctx, connect.NewRequest(req))
@@ -514,6 +531,9 @@ type LedgerHandler interface {
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
+	// FollowWithdrawal streams Withdrawal's answer, and a new one after each block that has news for its owner. It ends once the
+	// withdrawal is paid or rejected, or at once if there is none. A replica that holds too many calls fails it with "resource_exhausted".
+	FollowWithdrawal(context.Context, *FollowWithdrawalRequest, *connect.ServerStream[FollowWithdrawalResponse]) error
 	// Withdrawals lists those that an account sent, newest first.
 	Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error)
 	// Feed lists all that has touched an account. The ledger does not know what Kestrel
@@ -631,6 +651,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Withdrawal")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerFollowWithdrawalHandler := connect.NewServerStreamHandlerSimple(
+		LedgerFollowWithdrawalProcedure,
+		svc.FollowWithdrawal,
+		connect.WithSchema(ledgerMethods.ByName("FollowWithdrawal")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerWithdrawalsHandler := connect.NewUnaryHandlerSimple(
 		LedgerWithdrawalsProcedure,
 		svc.Withdrawals,
@@ -695,6 +721,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerLookupHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalProcedure:
 			ledgerWithdrawalHandler.ServeHTTP(w, r)
+		case LedgerFollowWithdrawalProcedure:
+			ledgerFollowWithdrawalHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalsProcedure:
 			ledgerWithdrawalsHandler.ServeHTTP(w, r)
 		case LedgerFeedProcedure:
@@ -776,6 +804,10 @@ func (UnimplementedLedgerHandler) Lookup(context.Context, *LookupRequest) (*Look
 
 func (UnimplementedLedgerHandler) Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Withdrawal is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) FollowWithdrawal(context.Context, *FollowWithdrawalRequest, *connect.ServerStream[FollowWithdrawalResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.FollowWithdrawal is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error) {

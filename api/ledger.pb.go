@@ -25,7 +25,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\n" +
-	"kestrel.v1\x1a\x15ledger_accounts.proto\x1a\x13ledger_assets.proto\x1a\x12ledger_chain.proto\x1a\x13ledger_common.proto\x1a\x13ledger_epochs.proto\x1a\x11ledger_feed.proto\x1a\x12ledger_moves.proto\x1a\x15ledger_receipts.proto\x1a\x14ledger_replica.proto\x1a\x18ledger_withdrawals.proto2\x92\v\n" +
+	"kestrel.v1\x1a\x15ledger_accounts.proto\x1a\x13ledger_assets.proto\x1a\x12ledger_chain.proto\x1a\x13ledger_common.proto\x1a\x13ledger_epochs.proto\x1a\x11ledger_feed.proto\x1a\x12ledger_moves.proto\x1a\x15ledger_receipts.proto\x1a\x14ledger_replica.proto\x1a\x18ledger_withdrawals.proto2\xf3\v\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
 	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12N\n" +
@@ -44,7 +44,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12?\n" +
 	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12K\n" +
 	"\n" +
-	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
+	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12_\n" +
+	"\x10FollowWithdrawal\x12#.kestrel.v1.FollowWithdrawalRequest\x1a$.kestrel.v1.FollowWithdrawalResponse0\x01\x12N\n" +
 	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponse\x129\n" +
 	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x12B\n" +
 	"\aHistory\x12\x1a.kestrel.v1.HistoryRequest\x1a\x1b.kestrel.v1.HistoryResponse\x12?\n" +
@@ -52,47 +53,49 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05Rates\x12\x18.kestrel.v1.RatesRequest\x1a\x19.kestrel.v1.RatesResponseB'Z%github.com/kestrel-bridge/kestrel/apiP\x00P\x01P\x02P\x03P\x04P\x05P\x06P\aP\bP\tb\x06proto3"
 
 var file_ledger_proto_goTypes = []any{
-	(*SubmitRequest)(nil),       // 0: kestrel.v1.SubmitRequest
-	(*SubmitBatchRequest)(nil),  // 1: kestrel.v1.SubmitBatchRequest
-	(*FollowRequest)(nil),       // 2: kestrel.v1.FollowRequest
-	(*StatusRequest)(nil),       // 3: kestrel.v1.StatusRequest
-	(*ReplicaRequest)(nil),      // 4: kestrel.v1.ReplicaRequest
-	(*AccountRequest)(nil),      // 5: kestrel.v1.AccountRequest
-	(*ApplicationRequest)(nil),  // 6: kestrel.v1.ApplicationRequest
-	(*AssetsRequest)(nil),       // 7: kestrel.v1.AssetsRequest
-	(*SeatsRequest)(nil),        // 8: kestrel.v1.SeatsRequest
-	(*DebtsRequest)(nil),        // 9: kestrel.v1.DebtsRequest
-	(*EpochRequest)(nil),        // 10: kestrel.v1.EpochRequest
-	(*GameRequest)(nil),         // 11: kestrel.v1.GameRequest
-	(*MoveRequest)(nil),         // 12: kestrel.v1.MoveRequest
-	(*LookupRequest)(nil),       // 13: kestrel.v1.LookupRequest
-	(*WithdrawalRequest)(nil),   // 14: kestrel.v1.WithdrawalRequest
-	(*WithdrawalsRequest)(nil),  // 15: kestrel.v1.WithdrawalsRequest
-	(*FeedRequest)(nil),         // 16: kestrel.v1.FeedRequest
-	(*HistoryRequest)(nil),      // 17: kestrel.v1.HistoryRequest
-	(*AttestRequest)(nil),       // 18: kestrel.v1.AttestRequest
-	(*RatesRequest)(nil),        // 19: kestrel.v1.RatesRequest
-	(*SubmitResponse)(nil),      // 20: kestrel.v1.SubmitResponse
-	(*SubmitBatchResponse)(nil), // 21: kestrel.v1.SubmitBatchResponse
-	(*SubmitEachResponse)(nil),  // 22: kestrel.v1.SubmitEachResponse
-	(*FollowResponse)(nil),      // 23: kestrel.v1.FollowResponse
-	(*StatusResponse)(nil),      // 24: kestrel.v1.StatusResponse
-	(*ReplicaResponse)(nil),     // 25: kestrel.v1.ReplicaResponse
-	(*AccountResponse)(nil),     // 26: kestrel.v1.AccountResponse
-	(*ApplicationResponse)(nil), // 27: kestrel.v1.ApplicationResponse
-	(*AssetsResponse)(nil),      // 28: kestrel.v1.AssetsResponse
-	(*SeatsResponse)(nil),       // 29: kestrel.v1.SeatsResponse
-	(*DebtsResponse)(nil),       // 30: kestrel.v1.DebtsResponse
-	(*EpochResponse)(nil),       // 31: kestrel.v1.EpochResponse
-	(*GameResponse)(nil),        // 32: kestrel.v1.GameResponse
-	(*MoveResponse)(nil),        // 33: kestrel.v1.MoveResponse
-	(*LookupResponse)(nil),      // 34: kestrel.v1.LookupResponse
-	(*WithdrawalResponse)(nil),  // 35: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsResponse)(nil), // 36: kestrel.v1.WithdrawalsResponse
-	(*FeedResponse)(nil),        // 37: kestrel.v1.FeedResponse
-	(*HistoryResponse)(nil),     // 38: kestrel.v1.HistoryResponse
-	(*AttestResponse)(nil),      // 39: kestrel.v1.AttestResponse
-	(*RatesResponse)(nil),       // 40: kestrel.v1.RatesResponse
+	(*SubmitRequest)(nil),            // 0: kestrel.v1.SubmitRequest
+	(*SubmitBatchRequest)(nil),       // 1: kestrel.v1.SubmitBatchRequest
+	(*FollowRequest)(nil),            // 2: kestrel.v1.FollowRequest
+	(*StatusRequest)(nil),            // 3: kestrel.v1.StatusRequest
+	(*ReplicaRequest)(nil),           // 4: kestrel.v1.ReplicaRequest
+	(*AccountRequest)(nil),           // 5: kestrel.v1.AccountRequest
+	(*ApplicationRequest)(nil),       // 6: kestrel.v1.ApplicationRequest
+	(*AssetsRequest)(nil),            // 7: kestrel.v1.AssetsRequest
+	(*SeatsRequest)(nil),             // 8: kestrel.v1.SeatsRequest
+	(*DebtsRequest)(nil),             // 9: kestrel.v1.DebtsRequest
+	(*EpochRequest)(nil),             // 10: kestrel.v1.EpochRequest
+	(*GameRequest)(nil),              // 11: kestrel.v1.GameRequest
+	(*MoveRequest)(nil),              // 12: kestrel.v1.MoveRequest
+	(*LookupRequest)(nil),            // 13: kestrel.v1.LookupRequest
+	(*WithdrawalRequest)(nil),        // 14: kestrel.v1.WithdrawalRequest
+	(*FollowWithdrawalRequest)(nil),  // 15: kestrel.v1.FollowWithdrawalRequest
+	(*WithdrawalsRequest)(nil),       // 16: kestrel.v1.WithdrawalsRequest
+	(*FeedRequest)(nil),              // 17: kestrel.v1.FeedRequest
+	(*HistoryRequest)(nil),           // 18: kestrel.v1.HistoryRequest
+	(*AttestRequest)(nil),            // 19: kestrel.v1.AttestRequest
+	(*RatesRequest)(nil),             // 20: kestrel.v1.RatesRequest
+	(*SubmitResponse)(nil),           // 21: kestrel.v1.SubmitResponse
+	(*SubmitBatchResponse)(nil),      // 22: kestrel.v1.SubmitBatchResponse
+	(*SubmitEachResponse)(nil),       // 23: kestrel.v1.SubmitEachResponse
+	(*FollowResponse)(nil),           // 24: kestrel.v1.FollowResponse
+	(*StatusResponse)(nil),           // 25: kestrel.v1.StatusResponse
+	(*ReplicaResponse)(nil),          // 26: kestrel.v1.ReplicaResponse
+	(*AccountResponse)(nil),          // 27: kestrel.v1.AccountResponse
+	(*ApplicationResponse)(nil),      // 28: kestrel.v1.ApplicationResponse
+	(*AssetsResponse)(nil),           // 29: kestrel.v1.AssetsResponse
+	(*SeatsResponse)(nil),            // 30: kestrel.v1.SeatsResponse
+	(*DebtsResponse)(nil),            // 31: kestrel.v1.DebtsResponse
+	(*EpochResponse)(nil),            // 32: kestrel.v1.EpochResponse
+	(*GameResponse)(nil),             // 33: kestrel.v1.GameResponse
+	(*MoveResponse)(nil),             // 34: kestrel.v1.MoveResponse
+	(*LookupResponse)(nil),           // 35: kestrel.v1.LookupResponse
+	(*WithdrawalResponse)(nil),       // 36: kestrel.v1.WithdrawalResponse
+	(*FollowWithdrawalResponse)(nil), // 37: kestrel.v1.FollowWithdrawalResponse
+	(*WithdrawalsResponse)(nil),      // 38: kestrel.v1.WithdrawalsResponse
+	(*FeedResponse)(nil),             // 39: kestrel.v1.FeedResponse
+	(*HistoryResponse)(nil),          // 40: kestrel.v1.HistoryResponse
+	(*AttestResponse)(nil),           // 41: kestrel.v1.AttestResponse
+	(*RatesResponse)(nil),            // 42: kestrel.v1.RatesResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
@@ -111,34 +114,36 @@ var file_ledger_proto_depIdxs = []int32{
 	12, // 13: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
 	13, // 14: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
 	14, // 15: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	15, // 16: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	16, // 17: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	17, // 18: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	18, // 19: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	19, // 20: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	20, // 21: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	21, // 22: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	22, // 23: kestrel.v1.Ledger.SubmitEach:output_type -> kestrel.v1.SubmitEachResponse
-	23, // 24: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	24, // 25: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	25, // 26: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	26, // 27: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	27, // 28: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
-	28, // 29: kestrel.v1.Ledger.Assets:output_type -> kestrel.v1.AssetsResponse
-	29, // 30: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	30, // 31: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
-	31, // 32: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	32, // 33: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	33, // 34: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	34, // 35: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	35, // 36: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	36, // 37: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	37, // 38: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	38, // 39: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	39, // 40: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	40, // 41: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	21, // [21:42] is the sub-list for method output_type
-	0,  // [0:21] is the sub-list for method input_type
+	15, // 16: kestrel.v1.Ledger.FollowWithdrawal:input_type -> kestrel.v1.FollowWithdrawalRequest
+	16, // 17: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	17, // 18: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	18, // 19: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	19, // 20: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	20, // 21: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	21, // 22: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	22, // 23: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	23, // 24: kestrel.v1.Ledger.SubmitEach:output_type -> kestrel.v1.SubmitEachResponse
+	24, // 25: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	25, // 26: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	26, // 27: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	27, // 28: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	28, // 29: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	29, // 30: kestrel.v1.Ledger.Assets:output_type -> kestrel.v1.AssetsResponse
+	30, // 31: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	31, // 32: kestrel.v1.Ledger.Debts:output_type -> kestrel.v1.DebtsResponse
+	32, // 33: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	33, // 34: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	34, // 35: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	35, // 36: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 37: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	37, // 38: kestrel.v1.Ledger.FollowWithdrawal:output_type -> kestrel.v1.FollowWithdrawalResponse
+	38, // 39: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	39, // 40: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	40, // 41: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	41, // 42: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	42, // 43: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	22, // [22:44] is the sub-list for method output_type
+	0,  // [0:22] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

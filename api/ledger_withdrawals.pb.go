@@ -128,6 +128,121 @@ func (x *WithdrawalResponse) GetWithdrawal() *Withdrawal {
 	return nil
 }
 
+type FollowWithdrawalRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in MoveRequest.
+	Expiry        uint64 `protobuf:"varint,2,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowWithdrawalRequest) Reset() {
+	*x = FollowWithdrawalRequest{}
+	mi := &file_ledger_withdrawals_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowWithdrawalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowWithdrawalRequest) ProtoMessage() {}
+
+func (x *FollowWithdrawalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_withdrawals_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowWithdrawalRequest.ProtoReflect.Descriptor instead.
+func (*FollowWithdrawalRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FollowWithdrawalRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *FollowWithdrawalRequest) GetExpiry() uint64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
+}
+
+// A message has the fields of WithdrawalResponse, or else is a heartbeat.
+type FollowWithdrawalResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Height     uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Withdrawal *Withdrawal            `protobuf:"bytes,2,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	// It is sent after 5 s without another message, and says only that the replica is in touch with its leader. Leave one that is silent for 10 s.
+	Heartbeat     bool `protobuf:"varint,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowWithdrawalResponse) Reset() {
+	*x = FollowWithdrawalResponse{}
+	mi := &file_ledger_withdrawals_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowWithdrawalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowWithdrawalResponse) ProtoMessage() {}
+
+func (x *FollowWithdrawalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_withdrawals_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowWithdrawalResponse.ProtoReflect.Descriptor instead.
+func (*FollowWithdrawalResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FollowWithdrawalResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *FollowWithdrawalResponse) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *FollowWithdrawalResponse) GetHeartbeat() bool {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return false
+}
+
 type WithdrawalsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -143,7 +258,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_withdrawals_proto_msgTypes[2]
+	mi := &file_ledger_withdrawals_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +270,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_withdrawals_proto_msgTypes[2]
+	mi := &file_ledger_withdrawals_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +283,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{2}
+	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -216,7 +331,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_withdrawals_proto_msgTypes[3]
+	mi := &file_ledger_withdrawals_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +343,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_withdrawals_proto_msgTypes[3]
+	mi := &file_ledger_withdrawals_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +356,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{3}
+	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -337,7 +452,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_withdrawals_proto_msgTypes[4]
+	mi := &file_ledger_withdrawals_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +464,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_withdrawals_proto_msgTypes[4]
+	mi := &file_ledger_withdrawals_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +477,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{4}
+	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -547,7 +662,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_withdrawals_proto_msgTypes[5]
+	mi := &file_ledger_withdrawals_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +674,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_withdrawals_proto_msgTypes[5]
+	mi := &file_ledger_withdrawals_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +687,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{5}
+	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Payout) GetTo() string {
@@ -622,7 +737,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_withdrawals_proto_msgTypes[6]
+	mi := &file_ledger_withdrawals_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +749,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_withdrawals_proto_msgTypes[6]
+	mi := &file_ledger_withdrawals_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +762,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{6}
+	return file_ledger_withdrawals_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -705,7 +820,16 @@ const file_ledger_withdrawals_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
 	"\n" +
 	"withdrawal\x18\x02 \x01(\v2\x16.kestrel.v1.WithdrawalR\n" +
-	"withdrawal\"j\n" +
+	"withdrawal\"A\n" +
+	"\x17FollowWithdrawalRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06expiry\x18\x02 \x01(\x04R\x06expiry\"\x88\x01\n" +
+	"\x18FollowWithdrawalResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
+	"\n" +
+	"withdrawal\x18\x02 \x01(\v2\x16.kestrel.v1.WithdrawalR\n" +
+	"withdrawal\x12\x1c\n" +
+	"\theartbeat\x18\x03 \x01(\bR\theartbeat\"j\n" +
 	"\x12WithdrawalsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -771,43 +895,46 @@ func file_ledger_withdrawals_proto_rawDescGZIP() []byte {
 	return file_ledger_withdrawals_proto_rawDescData
 }
 
-var file_ledger_withdrawals_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ledger_withdrawals_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ledger_withdrawals_proto_goTypes = []any{
-	(*WithdrawalRequest)(nil),   // 0: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),  // 1: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),  // 2: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil), // 3: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),          // 4: kestrel.v1.Withdrawal
-	(*Payout)(nil),              // 5: kestrel.v1.Payout
-	(*Sale)(nil),                // 6: kestrel.v1.Sale
-	(*Denomination)(nil),        // 7: kestrel.v1.Denomination
-	(Stage)(0),                  // 8: kestrel.v1.Stage
-	(*Moment)(nil),              // 9: kestrel.v1.Moment
-	(*MessageID)(nil),           // 10: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),        // 0: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),       // 1: kestrel.v1.WithdrawalResponse
+	(*FollowWithdrawalRequest)(nil),  // 2: kestrel.v1.FollowWithdrawalRequest
+	(*FollowWithdrawalResponse)(nil), // 3: kestrel.v1.FollowWithdrawalResponse
+	(*WithdrawalsRequest)(nil),       // 4: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),      // 5: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),               // 6: kestrel.v1.Withdrawal
+	(*Payout)(nil),                   // 7: kestrel.v1.Payout
+	(*Sale)(nil),                     // 8: kestrel.v1.Sale
+	(*Denomination)(nil),             // 9: kestrel.v1.Denomination
+	(Stage)(0),                       // 10: kestrel.v1.Stage
+	(*Moment)(nil),                   // 11: kestrel.v1.Moment
+	(*MessageID)(nil),                // 12: kestrel.v1.MessageID
 }
 var file_ledger_withdrawals_proto_depIdxs = []int32{
-	4,  // 0: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	4,  // 1: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	7,  // 2: kestrel.v1.WithdrawalsResponse.asset:type_name -> kestrel.v1.Denomination
-	8,  // 3: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	9,  // 4: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	9,  // 5: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	9,  // 6: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	9,  // 7: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	9,  // 8: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	9,  // 9: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	6,  // 10: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	5,  // 11: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	10, // 12: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	5,  // 13: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
-	7,  // 14: kestrel.v1.Withdrawal.asset:type_name -> kestrel.v1.Denomination
-	7,  // 15: kestrel.v1.Payout.asset:type_name -> kestrel.v1.Denomination
-	7,  // 16: kestrel.v1.Sale.asset:type_name -> kestrel.v1.Denomination
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 0: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	6,  // 1: kestrel.v1.FollowWithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	6,  // 2: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	9,  // 3: kestrel.v1.WithdrawalsResponse.asset:type_name -> kestrel.v1.Denomination
+	10, // 4: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	11, // 5: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	11, // 6: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	11, // 7: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	11, // 8: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	11, // 9: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	11, // 10: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	8,  // 11: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	7,  // 12: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	12, // 13: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	7,  // 14: kestrel.v1.Withdrawal.owed:type_name -> kestrel.v1.Payout
+	9,  // 15: kestrel.v1.Withdrawal.asset:type_name -> kestrel.v1.Denomination
+	9,  // 16: kestrel.v1.Payout.asset:type_name -> kestrel.v1.Denomination
+	9,  // 17: kestrel.v1.Sale.asset:type_name -> kestrel.v1.Denomination
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ledger_withdrawals_proto_init() }
@@ -822,7 +949,7 @@ func file_ledger_withdrawals_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_withdrawals_proto_rawDesc), len(file_ledger_withdrawals_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

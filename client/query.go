@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // query asks until it gets an answer that is no older than any seen before.
@@ -177,33 +175,4 @@ func (c *Client) DebtsOf(ctx context.Context, asset chain.AssetID) (*api.DebtsRe
 // Rates says what to bid for a place in the next block.
 func (c *Client) Rates(ctx context.Context) (*api.RatesResponse, error) {
 	return query(ctx, c, api.LedgerClient.Rates, &api.RatesRequest{})
-}
-
-// AwaitWithdrawal waits until a saved withdrawal is paid or rejected. Unless
-// onStage is nil, it is called with each stage that the withdrawal is seen in,
-// and again if it falls overdue, or its payout can no longer be foreseen.
-func (c *Client) AwaitWithdrawal(ctx context.Context, id chain.MoveID, onStage func(*api.Withdrawal)) (*api.Withdrawal, error) {
-	var last *api.Withdrawal
-	for {
-		answer, err := c.Withdrawal(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		w := answer.Withdrawal
-		if w == nil && last != nil {
-			return nil, ErrRestored
-		} else if w == nil {
-			return nil, fmt.Errorf("no block up to %d holds a withdrawal %s", answer.Height, id)
-		}
-		if w.Differs(last) && onStage != nil {
-			onStage(w)
-		}
-		if w.Stage.Final() {
-			return w, nil
-		}
-		last = w
-		if !wait.For(ctx, c.pace()/2) {
-			return nil, ctx.Err()
-		}
-	}
 }

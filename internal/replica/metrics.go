@@ -115,6 +115,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	s.Flag("payouts_stopped", "1 while withdrawals cannot be paid, as far as this replica knows.", r.queries.Stoppage().Why != "")
 	s.Flag("leader_unfit", "1 while the replica leads, and too few followers can report to it, forward to it or answer it.", r.member.Unfit() != nil || r.seats.Unfit() != nil)
 	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.intake.Waiting()))
+	s.Gauge("followed_withdrawals", "Open calls of FollowWithdrawal.", float64(r.queries.HeldCalls()))
 	s.Gauge("followers", "Open streams of blocks.", float64(r.queries.Streams()))
 }
 

@@ -35,8 +35,23 @@ func indexPayouts(b *chain.Block, put func(key, value []byte)) {
 	}
 }
 
+// PaidPage is a page of the outbox as a block paid it. It is zero if none has.
+type PaidPage struct {
+	Height  uint64
+	records []byte
+}
+
 // Settlement finds what had become of a withdrawal by a height.
 func (a *Archive) Settlement(w Move, by uint64) (Settlement, error) {
+	page, err := a.PageOf(w, by)
+	if err != nil {
+		return Settlement{}, err
+	}
+	return a.SettlementOn(page, w, by)
+}
+
+// PageOf finds a withdrawal's page, if that had been paid by a height.
+func (a *Archive) PageOf(w Move, by uint64) (PaidPage, error) {
 	var height uint64
 	var page []byte
 	_, err := a.search(w.Height, func(v *view) bool {
@@ -44,17 +59,22 @@ func (a *Archive) Settlement(w Move, by uint64) (Settlement, error) {
 		page = v.get(height, bulkKey(height, bulkPage, w.Epoch, uint64(w.Page())))
 		return page != nil
 	})
+	if err != nil || page == nil || height > by {
+		return PaidPage{}, err
+	}
+	return PaidPage{height, page}, nil
+}
+
+// SettlementOn is Settlement for a caller that has the page. It reads the disk only for a debt.
+func (a *Archive) SettlementOn(page PaidPage, w Move, by uint64) (Settlement, error) {
 	at := settlementSize * int(w.Number%abi.PageRecords)
-	if err != nil || len(page) < at+settlementSize {
-		return Settlement{}, err
-	}
-	r := wire.NewReader(page[at:])
-	switch s := (Settlement{height, r.U32(), chain.Account(r.U32()), r.U64()}); {
-	case s.Height > by:
+	if len(page.records) < at+settlementSize {
 		return Settlement{}, nil
-	case s.Status == chain.Owed:
-		return a.endOfDebt(w, s, by)
-	default:
-		return s, nil
 	}
+	r := wire.NewReader(page.records[at:])
+	s := Settlement{page.Height, r.U32(), chain.Account(r.U32()), r.U64()}
+	if s.Status == chain.Owed {
+		return a.endOfDebt(w, s, by)
+	}
+	return s, nil
 }

@@ -51,6 +51,7 @@ type Service struct {
 	Witnessing func(*ledger.Ledger) *api.Witnessing
 
 	streams   atomic.Int64
+	cohorts   cohorts
 	game      describedGames
 	endorsers atomic.Pointer[forecast.Endorsers]
 	limit     atomic.Pointer[limitAt]

@@ -96,11 +96,52 @@ func (q *Service) startOfList(now forecast.View, before string) (archive.EventID
 // describeWithdrawal describes a withdrawal as of the forecast's block,
 // although the archive may have moved on since.
 func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Withdrawal, error) {
-	settled, err := q.Applied.Archive.Settlement(w, now.Head.Height)
+	c, err := q.readCircumstances(&now, w)
 	if err != nil {
 		return nil, err
 	}
-	e, err := q.epochAsOf(now, w.Epoch)
+	return q.describeIn(c, w)
+}
+
+// circumstances are what the withdrawals that one block saved on one page have in common, as of some block. They are never changed.
+type circumstances struct {
+	now   *forecast.View
+	epoch ledger.Epoch
+	page  archive.PaidPage
+	// times has those of the blocks that saved them, closed and confirmed their epoch, and paid their page.
+	times map[uint64]time.Time
+}
+
+func (q *Service) readCircumstances(now *forecast.View, w archive.Move) (c *circumstances, err error) {
+	c = &circumstances{now: now, times: map[uint64]time.Time{}}
+	if c.page, err = q.Applied.Archive.PageOf(w, now.Head.Height); err != nil {
+		return nil, err
+	}
+	if c.epoch, err = q.epochAsOf(*now, w.Epoch); err != nil {
+		return nil, err
+	}
+	for _, height := range []uint64{w.Height, c.epoch.ClosedAt, c.epoch.ConfirmedAt, c.page.Height} {
+		if height == 0 || height >= now.Head.Height {
+			continue
+		}
+		if c.times[height], err = q.timeOf(c, height); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func (q *Service) timeOf(c *circumstances, height uint64) (time.Time, error) {
+	if at, known := c.times[height]; known {
+		return at, nil
+	}
+	return q.Applied.Archive.Time(height)
+}
+
+// describeIn describes a withdrawal in its circumstances. It reads the disk only for a debt.
+func (q *Service) describeIn(c *circumstances, w archive.Move) (*api.Withdrawal, error) {
+	now, e := c.now, &c.epoch
+	settled, err := q.Applied.Archive.SettlementOn(c.page, w, now.Head.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -121,13 +162,13 @@ func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Wi
 	case settled.Height > 0:
 		o = forecast.Settled(settled.Status, paid, due)
 	default:
-		o = now.In(w.Sum.Asset).Outlook(e, w.Height, w.Page())
+		o = now.In(w.Sum.Asset).Outlook(*e, w.Height, w.Page())
 	}
 	moment := func(height uint64) *api.Moment {
 		m := now.Estimate(height)
 		if m != nil && height < now.Head.Height && err == nil {
 			var at time.Time
-			at, err = q.Applied.Archive.Time(height)
+			at, err = q.timeOf(c, height)
 			m.Time = timestamppb.New(at)
 		}
 		return m

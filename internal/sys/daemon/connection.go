@@ -46,7 +46,9 @@ type connection struct {
 	turnBegan time.Time // zero unless it holds a turn
 	bytes     int       // read and written in this turn
 
-	requestBytes int // read since the last answer
+	requestBytes int  // read since the last answer
+	held         bool // Its call has called Hold.
+	corked       bool // Its call has called Last, so nothing more is sent until the handler returns.
 }
 
 type connectionKey struct{}

@@ -55,7 +55,7 @@ func (c *connection) serve(ctx context.Context, config *tls.Config, handler http
 		if c.answer(w, r, handler) != nil {
 			return
 		}
-		last, c.requestBytes = r.Close, 0
+		last, c.requestBytes, c.corked = r.Close, 0, false
 	}
 	// A reset could overtake the answer, so the peer gets to close first.
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
@@ -163,6 +163,9 @@ func (w *response) Write(p []byte) (int, error) {
 
 // Flush leaves any error for the next write to return, and ends the call's context.
 func (w *response) Flush() {
+	if w.connection.corked {
+		return
+	}
 	w.err = w.send(false)
 	if w.err != nil {
 		w.connection.hangUp()
@@ -211,7 +214,7 @@ func (w *response) writeHead(whole bool) {
 		w.header.Del("Content-Length")
 		w.header.Set("Transfer-Encoding", "chunked")
 	}
-	if w.request.Close {
+	if w.request.Close || w.connection.held {
 		w.header.Set("Connection", "close")
 	}
 	if w.header.Get("Content-Type") == "" && len(w.unsent) > 0 {

@@ -34,6 +34,7 @@ func Park(ctx context.Context, bytes int, wait func() error) error {
 type parking struct {
 	spaces, taken int
 	callers       []*caller
+	longest       time.Duration // After so long, a caller may be put out for another.
 }
 
 // park reports whether a caller is now parked.
@@ -41,29 +42,34 @@ func (s *schedule) park(now time.Duration, c *caller, bytes int) bool {
 	if c.places == 0 {
 		return c.spaces > 0
 	}
+	return s.parkIn(now, &s.parking, c, bytes)
+}
+
+// parkIn moves a caller from its place to a parking, and reports whether there was room.
+func (s *schedule) parkIn(now time.Duration, p *parking, c *caller, bytes int) bool {
 	spaces := 1 + bytes/spaceBytes
-	if !s.clearSpaces(now, spaces, c.host) {
+	if !s.clearSpaces(now, p, spaces, c.host) {
 		return false
 	}
 	s.leave(c)
-	c.spaces, s.parking.taken = spaces, s.parking.taken+spaces
-	c.join(&s.parking.callers)
+	c.parking, c.spaces, p.taken = p, spaces, p.taken+spaces
+	c.join(&p.callers)
 	return true
 }
 
 // widen gives a parked caller the spaces for more bytes, or puts it out.
 func (s *schedule) widen(now time.Duration, c *caller, bytes int) {
-	if more := bytes / spaceBytes; !s.clearSpaces(now, more, c.host) {
+	if more := bytes / spaceBytes; !s.clearSpaces(now, c.parking, more, c.host) {
 		s.evict(c)
 	} else if c.spaces > 0 { // it may have been the one to make room
-		c.spaces, s.parking.taken = c.spaces+more, s.parking.taken+more
+		c.spaces, c.parking.taken = c.spaces+more, c.parking.taken+more
 	}
 }
 
 // clearSpaces puts callers out until a host can have so many more spaces, and reports whether it can.
-func (s *schedule) clearSpaces(now time.Duration, spaces int, h *host) bool {
-	for s.parking.taken+spaces > s.parking.spaces {
-		victim := s.parkedVictim(now, max(bearable, h.cost(now)))
+func (s *schedule) clearSpaces(now time.Duration, p *parking, spaces int, h *host) bool {
+	for p.taken+spaces > p.spaces {
+		victim := s.parkedVictim(now, p, max(bearable, h.cost(now)))
 		if victim == nil {
 			return false
 		}
@@ -74,11 +80,11 @@ func (s *schedule) clearSpaces(now time.Duration, spaces int, h *host) bool {
 
 // parkedVictim is one of a sample that has been parked for long. Or else it is the one whose host has cost
 // most, if hosts that have cost more than least hold a quarter of the sample's spaces. So a crowd spares a gateway among it.
-func (s *schedule) parkedVictim(now, least time.Duration) (worst *caller) {
-	parked, spaces, dear, most := s.parking.callers, 0, 0, least
+func (s *schedule) parkedVictim(now time.Duration, p *parking, least time.Duration) (worst *caller) {
+	parked, spaces, dear, most := p.callers, 0, 0, least
 	for range min(sampled, len(parked)) {
 		c := parked[s.random.IntN(len(parked))]
-		if now-c.began > longParked {
+		if now-c.began > p.longest {
 			return c
 		}
 		cost := c.host.cost(now)
@@ -101,7 +107,7 @@ func (s *schedule) unpark(now time.Duration, c *caller) bool {
 	if c.spaces == 0 {
 		return true
 	}
-	if len(s.parking.callers) > s.places/4 || !s.makeRoom(now, 1, c.host) {
+	if s.isHeld(c) || len(s.parking.callers) > s.places/4 || !s.makeRoom(now, 1, c.host) {
 		return false
 	}
 	s.leave(c)

@@ -51,6 +51,8 @@ func (s *schedule) scrape(out *scrape.Readings) {
 	}
 	out.Gauge("places_taken", "Places that strangers hold.", float64(s.taken))
 	out.Gauge("parked_callers", "Strangers that wait for a block, and hold no place.", float64(len(s.parking.callers)))
+	out.Gauge("held_spaces_taken", "Spaces of strangers that wait for a payout, and hold no place.", float64(s.held.taken))
+	out.Gauge("held_spaces", "The most that they may take.", float64(s.held.spaces))
 	out.Gauge("waiting_callers", "Callers that wait for a turn.", float64(s.waiting()))
 	out.Gauge("stuck_calls", "Calls that overran their turns and have not come back, most likely from a disk.", float64(stuck))
 	out.Counter("turn_seconds", "Time for which callers held turns.", s.spent.Seconds())
