@@ -31,7 +31,7 @@ var (
 	dir      = flag.String("dir", "out/waiters", "where to found the chain; it must not exist")
 	port     = flag.Int("port", 30401, "the first replica's port")
 	wallets  = flag.Int("wallets", 10_000, "how many wait")
-	arrival  = flag.Int("per-s", 1500, "how many begin to wait in a second")
+	arrival  = flag.Duration("arrival", 2*time.Minute, "how long they have to begin waiting")
 	stay     = flag.Duration("stay", 10*time.Second, "for how long they all wait")
 	patience = flag.Duration("patience", time.Minute, "how long they then have to hear of their payouts")
 	useTLS   = flag.Bool("tls", true, "use TLS")
@@ -82,7 +82,7 @@ func measure(ctx context.Context) error {
 	}
 	commits, before := timeCommits(ctx), sample(nodes.Replicas)
 	heard := startCrowds(ctx, saved)
-	wait.For(ctx, time.Duration(*wallets)*time.Second/time.Duration(*arrival)+3*time.Second)
+	wait.For(ctx, 2*time.Second)
 
 	others, began := startOthers(ctx), sample(nodes.Replicas)
 	wait.For(ctx, *stay)

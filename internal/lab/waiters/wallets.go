@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -29,14 +30,18 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// perCrowd keeps a process of wallets within a limit of 20,000 open files, with three connections for each.
-const perCrowd = 6250
+const (
+	// perCrowd keeps a process of wallets within a limit of 20,000 open files, with three connections for each.
+	perCrowd   = 6250
+	crowdBytes = 1200 << 20
+	// atOnce bounds a crowd's wallets that are connecting. More would starve each other, and take that for the replicas' silence.
+	atOnce = 4
+)
 
 // wallet is what one is to wait for, and then what it heard.
 type wallet struct {
-	User  int
-	ID    chain.MoveID
-	Begin time.Time
+	User int
+	ID   chain.MoveID
 
 	PaidIn uint64
 	// Arrived is when the kernel had the last answer, and Returned is when the client had read it. They differ if the wallets are short of cores.
@@ -83,36 +88,58 @@ func withdrawAll(ctx context.Context) ([]wallet, error) {
 	return all, batches.Wait()
 }
 
-// startCrowds has the wallets begin to wait, one after another. The function gives them so much longer, and returns what they heard.
+// startCrowds returns once all the wallets wait, or have had their time to begin. The function gives them so much longer, and returns what they heard.
 func startCrowds(ctx context.Context, all []wallet) (heard func(time.Duration) ([]wallet, error)) {
 	ctx, giveUp := context.WithCancel(ctx)
 	var crowds errgroup.Group
-	for i := range all {
-		all[i].Begin = time.Now().Add(time.Second + time.Duration(i)*time.Second/time.Duration(*arrival))
-	}
+	var arriving []chan struct{}
 	for part := range slices.Chunk(all, perCrowd) {
-		crowds.Go(func() error {
-			argv := append(slices.Clone(os.Args), "-crowd")
-			if *cores != "" {
-				argv = append([]string{"taskset", "-c", *cores}, argv...)
-			}
-			in, _ := json.Marshal(part) // Wallets are plain values.
-			var out bytes.Buffer
-			crowd := exec.CommandContext(ctx, argv[0], argv[1:]...)
-			crowd.Stdin, crowd.Stdout, crowd.Stderr = bytes.NewReader(in), &out, os.Stderr
-			crowd.Cancel = func() error { return crowd.Process.Signal(os.Interrupt) }
-			crowd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-			if err := crowd.Run(); err != nil && !errors.Is(err, context.Canceled) {
-				return err
-			}
-			return json.Unmarshal(out.Bytes(), &part)
-		})
+		begun := make(chan struct{})
+		arriving = append(arriving, begun)
+		crowds.Go(func() error { return runCrowd(ctx, part, sync.OnceFunc(func() { close(begun) })) })
 	}
+	began := time.Now()
+	inTime, stop := context.WithTimeout(ctx, *arrival)
+	defer stop()
+	for _, begun := range arriving {
+		select {
+		case <-begun:
+		case <-inTime.Done():
+		}
+	}
+	fmt.Printf("after %.0f s, all have begun to wait: %t\n", time.Since(began).Seconds(), inTime.Err() == nil)
 	return func(longest time.Duration) ([]wallet, error) {
 		defer giveUp()
 		defer time.AfterFunc(longest, giveUp).Stop()
 		return all, crowds.Wait()
 	}
+}
+
+// runCrowd runs some wallets in a process of their own, which prints a null once they all wait, and then what they heard.
+func runCrowd(ctx context.Context, part []wallet, begun func()) error {
+	defer begun()
+	argv := append(slices.Clone(os.Args), "-crowd")
+	if *cores != "" {
+		argv = append([]string{"taskset", "-c", *cores}, argv...)
+	}
+	in, _ := json.Marshal(part) // Wallets are plain values.
+	crowd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	crowd.Stdin, crowd.Stderr = bytes.NewReader(in), os.Stderr
+	crowd.Cancel = func() error { return crowd.Process.Signal(os.Interrupt) }
+	out, err := crowd.StdoutPipe()
+	if err == nil {
+		err = crowd.Start()
+	}
+	if err != nil {
+		return err
+	}
+	defer crowd.Wait() //nolint:errcheck // A crowd that fails prints no results.
+	said := json.NewDecoder(out)
+	if err := said.Decode(new(any)); err != nil {
+		return err
+	}
+	begun()
+	return said.Decode(&part)
 }
 
 func beCrowd(ctx context.Context) error {
@@ -121,32 +148,42 @@ func beCrowd(ctx context.Context) error {
 	if err := errors.Join(err, json.NewDecoder(os.Stdin).Decode(&all)); err != nil {
 		return err
 	}
-	debug.SetGCPercent(300)
+	debug.SetGCPercent(-1) // Real wallets do not all stop for one collector.
+	debug.SetMemoryLimit(crowdBytes)
 	var waiting sync.WaitGroup
+	connecting := make(chan struct{}, atOnce)
 	for i := range all {
+		connecting <- struct{}{}
+		begun := sync.OnceFunc(func() { <-connecting })
 		waiting.Go(func() {
-			if err := all[i].await(ctx, ca); err != nil {
+			defer begun()
+			if err := all[i].await(ctx, ca, begun); err != nil {
 				all[i].Wrong = err.Error()
 			}
 		})
 	}
+	runtime.GC()
+	fmt.Println("null")
 	waiting.Wait()
 	wait.For(ctx, 2*time.Second) // The other crowds may still need the cores.
 	return json.NewEncoder(os.Stdout).Encode(all)
 }
 
-func (w *wallet) await(ctx context.Context, ca client.Option) error {
-	wait.For(ctx, time.Until(w.Begin))
+func (w *wallet) await(ctx context.Context, ca client.Option, begun func()) error {
 	own, arrived := chain.KeyOf(load.Secret(1, w.User)).String(), new(atomic.Int64)
 	c, err := client.Dial(addrs(), ca, from(w.User, arrived))
 	if err != nil {
 		return err
 	}
+	if _, err := c.Status(ctx); err != nil { // A wallet that has sent a withdrawal has asked for this.
+		return err
+	}
 	var d *api.Withdrawal
 	if *poll {
+		begun()
 		d, err = awaitByPolling(ctx, c, w.ID)
 	} else {
-		d, err = c.AwaitWithdrawal(ctx, w.ID, nil)
+		d, err = c.AwaitWithdrawal(ctx, w.ID, func(*api.Withdrawal) { begun() })
 	}
 	if err != nil {
 		return err
