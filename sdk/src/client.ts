@@ -5,6 +5,7 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 import { Applications } from './applications.js';
 import { checkBigints, checkOptions, checkRequest } from './arguments.js';
 import { asSum, checkAsset, isNamed as isAssetNamed, plainKind, unitsOf, type Sum } from './asset.js';
+import { Waits, type AwaitOptions } from './await.js';
 import { submitInParts } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, payerOf, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
@@ -140,7 +141,7 @@ const MAX_FEED_ANSWER = 1 << 20;
 const KEPT_VERDICTS = 1000;
 
 const NO_WATCHER = "no watcher's address was given";
-type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'submitBatch' | 'submitEach' | 'follow' | 'replica'>;
+type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'submitBatch' | 'submitEach' | 'follow' | 'followWithdrawal' | 'replica'>;
 type FeedQuery = Parameters<Queries['feed']>[0];
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
 
@@ -155,6 +156,7 @@ export class Client {
   readonly apps: Applications;
 
   readonly #replicas: Failover;
+  readonly #waits: Waits;
   readonly #addresses: number;
   readonly #watchers: Rpc<typeof Watcher>[];
   readonly #feeds: Rpc<typeof Watcher>[];
@@ -166,6 +168,11 @@ export class Client {
   constructor({ replicas, inOrder, watchers = [], providers = [], chain, fetch }: ClientOptions) {
     fetch = naming(() => this.#chain, fetch);
     this.#replicas = new Failover(replicas, fetch, inOrder);
+    this.#waits = new Waits({
+      replicas: this.#replicas,
+      poll: (id, options) => this.ledger.withdrawal({ id }, options),
+      saw: (height) => this.#saw(height),
+    });
     this.#addresses = replicas.length;
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
     this.#feeds = watchers.map((address) => dial(Watcher, address, fetch, MAX_FEED_ANSWER));
@@ -177,7 +184,7 @@ export class Client {
     this.#chain = chain === undefined ? undefined : hashText(chain);
     const queries = Ledger.methods
       .map((method) => method.localName)
-      .filter((name) => !['submit', 'submitBatch', 'submitEach', 'follow', 'replica'].includes(name));
+      .filter((name) => !['submit', 'submitBatch', 'submitEach', 'follow', 'followWithdrawal', 'replica'].includes(name));
     this.ledger = Object.fromEntries(
       queries.map((name) => [name, (request: object, options?: CallOptions) => this.#query(name as keyof Queries, request, options)]),
     ) as Client['ledger'];
@@ -573,16 +580,9 @@ export class Client {
     return new Selling({ chain, constants: constants!, ...sold, cents: account.balance, accountFee, maxTip }, this.#providers, patient);
   }
 
-  /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage changes, or it is overdue or put back. */
-  async awaitWithdrawal(id: string, options: CallOptions & { onChange?: (w: Withdrawal) => void } = {}): Promise<Withdrawal> {
-    for (let last: Withdrawal | undefined; ; await pause(Math.max(this.#replicas.blockMs / 2, 20), options.signal)) {
-      const { withdrawal: w, height } = await this.ledger.withdrawal({ id }, options);
-      if (!w) throw new Error(`no block up to ${height} holds a withdrawal ${id}`);
-      const putBack = w.expected && last?.expected && w.expected.height > last.expected.height + 20n;
-      if (w.stage !== last?.stage || w.overdue !== last.overdue || putBack) options.onChange?.(w);
-      if (w.stage === Stage.PAID || w.stage === Stage.REJECTED) return w;
-      last = w;
-    }
+  /** Waits until a saved withdrawal is paid or rejected. A replica holds the call, and answers as soon as a block has news. */
+  awaitWithdrawal(id: string, options: AwaitOptions = {}): Promise<Withdrawal> {
+    return this.#waits.untilSettled(id, options);
   }
 
   /**

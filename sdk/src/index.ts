@@ -20,6 +20,7 @@ export {
 export { GatewayError, OtherChain, Pruned, Restored, Undecided, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
 export { creditOf, creditUnitsOf, NoVerdict } from './feed.js';
+export type { AwaitOptions } from './await.js';
 export { followFeed, type FollowOptions } from './follow.js';
 export { UndoneError, UnplacedError } from './history.js';
 export { roomPrice } from './kernel.js';

@@ -19,9 +19,11 @@ export function nodes(methods) {
   let height = 0n; // An answer that names none has the last one's.
   return async (url, init) => {
     const [service, name] = url.split('/').slice(-2);
-    const { input, output } = [Ledger, Watcher, Provider].find((s) => s.typeName === service).methods.find((m) => m.name === name);
+    const { input, output, methodKind } = [Ledger, Watcher, Provider]
+      .find((s) => s.typeName === service)
+      .methods.find((m) => m.name === name);
     if (init.body.length > 96 << 10) return failure('resource_exhausted', 429);
-    const answer = await methods[name]?.(fromBinary(input, init.body), Number(new URL(url).port));
+    const answer = await methods[name]?.(fromBinary(input, init.body.subarray(methodKind === 'unary' ? 0 : 5)), Number(new URL(url).port));
     if (answer instanceof Response) return answer;
     height = answer?.height ?? height;
     return new Response(toBinary(output, create(output, { ...answer, height })), { headers: { 'content-type': 'application/proto' } });

@@ -19,7 +19,7 @@ import {
   type BalanceResponse,
   type StatusResponse,
 } from '../src/index.js';
-import { activity, storedActivity } from './activity.js';
+import { activity, inFlight, storedActivity } from './activity.js';
 import { Assets, chosenAsset } from './assets.js';
 import { Audit } from './audit.js';
 import { CallForm } from './call.js';
@@ -29,7 +29,8 @@ import { History } from './history.js';
 import { askForKey, askToKeepStorage, offerCopies } from './keys.js';
 import { showNotices } from './notices.js';
 import { Outbox, type Request } from './outbox.js';
-import { DOUBLE_CLICK_MS, element, on, reload, repeat } from './page.js';
+import { DOUBLE_CLICK_MS, element, on, reload, repeat, type Bell } from './page.js';
+import { PayoutWatch } from './payouts.js';
 import { newestOf, sourceOf, type Standing } from './preview.js';
 import { mayRetry, Store, type Entry } from './store.js';
 import { blockMs, sentence } from './words.js';
@@ -57,6 +58,9 @@ class Wallet {
   readonly #assets: Assets;
   readonly #outbox: Outbox;
   readonly #history: History;
+  readonly #payouts: PayoutWatch;
+  readonly #ledgerBell: Bell = {};
+  readonly #feedBell: Bell = {};
   readonly #form: Form;
   readonly #callForm: CallForm;
   #standing?: Standing;
@@ -86,13 +90,17 @@ class Wallet {
       store,
       key.address,
       nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
-      () => void this.#draw(),
+      () => {
+        void this.#draw();
+        this.#ledgerBell.ring?.(); // A withdrawal is usually paid in the block that saves it.
+      },
       async (id) => {
         const status = await client.ledger.status({});
         return id === asset?.id ? this.#askAlarms(status) : this.#gatherAlarms(status, id);
       },
     );
     this.#history = new History(this.client, key.address, asset);
+    this.#payouts = new PayoutWatch(this.client, () => this.#ledgerBell.ring?.());
     this.#form = new Form(this.client, key.address, (request) => this.#start(key, request), asset);
     this.#callForm = new CallForm(this.client, key.address, (request) => this.#start(key, request), asset);
   }
@@ -108,9 +116,9 @@ class Wallet {
     const rest = () => Math.min(Math.max(this.#standing ? blockMs(this.#standing.constants) / 2 : 0, 250), 1000);
     await Promise.all([
       repeat(rest, () => this.#followKey().then(() => this.#draw())),
-      repeat(rest, () => this.#askLedger()),
+      repeat(rest, () => this.#askLedger(), this.#ledgerBell),
       repeat(rest, () => this.#askWatchers()),
-      repeat(rest, () => this.#askFeed()),
+      repeat(rest, () => this.#askFeed(), this.#feedBell),
       repeat(
         () => ALARMS_MS,
         () => this.#askAlarms(),
@@ -188,7 +196,10 @@ class Wallet {
     try {
       const status = await this.client.ledger.status({});
       this.#outbox.hear(status);
-      if (status.head !== this.#standing?.status.head) this.#standing = await this.#askStanding(status);
+      if (status.head !== this.#standing?.status.head) {
+        this.#standing = await this.#askStanding(status);
+        this.#feedBell.ring?.();
+      }
     } catch (error) {
       if (error instanceof Restored) return; // The audit corrects the entries.
       if (!(error instanceof GatewayError)) throw error;
@@ -259,6 +270,8 @@ class Wallet {
   async #askFeed() {
     if (this.#standing && (await this.#history.refresh(this.#standing.status.head, this.#entries[0]).catch(() => false)))
       await this.#draw();
+    const waiting = this.#history.page?.items.filter((item) => inFlight(this.key.address, item)) ?? [];
+    this.#payouts.follow(waiting.sort((a, b) => Number(a.move.saved!.height - b.move.saved!.height))[0]?.move.id);
   }
 
   // A failure to draw must not end the loops, which send the stored orders, nor hide the button that saves the key.

@@ -21,6 +21,11 @@ export function on(id: string, type: string, complaints: string, handle: (event:
   });
 }
 
+/** Has a loop of `repeat` go round at once. */
+export interface Bell {
+  ring?: () => void;
+}
+
 let reloading = false;
 
 /** Reloads the page once, however often it is called. Each further request would begin the load again. */
@@ -29,10 +34,13 @@ export function reload() {
   reloading = true;
 }
 
-/** Calls `work` again and again, with a rest after each call. A hidden tab asks seldom. */
-export async function repeat(restMs: () => number, work: () => Promise<unknown>) {
+/** Calls `work` again and again, with a rest after each call. A hidden tab asks seldom. A `bell` that rings ends the rest, or spares the next. */
+export async function repeat(restMs: () => number, work: () => Promise<unknown>, bell: Bell = {}) {
   for (;;) {
+    let rung = false;
+    bell.ring = () => (rung = true);
     await work();
+    if (rung) continue;
     await new Promise<void>((resolve) => {
       const wake = () => {
         clearTimeout(timer);
@@ -41,6 +49,7 @@ export async function repeat(restMs: () => number, work: () => Promise<unknown>)
       };
       const timer = setTimeout(wake, document.hidden ? 5000 : restMs());
       document.addEventListener('visibilitychange', wake);
+      bell.ring = wake;
     });
   }
 }

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_withdrawals.proto.
  */
 export const file_ledger_withdrawals: GenFile = /*@__PURE__*/
-  fileDesc("ChhsZWRnZXJfd2l0aGRyYXdhbHMucHJvdG8SCmtlc3RyZWwudjEiLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJPChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCRINCgVhc3NldBhkIAEoCSKxAQoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYBSABKAgSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbiL4BAoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlEg8KB2RlbGF5ZWQYMiABKAgSIgoGcGF5b3V0GDMgASgLMhIua2VzdHJlbC52MS5QYXlvdXQSJgoHbWVzc2FnZRg0IAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEiAKBG93ZWQYNSABKAsyEi5rZXN0cmVsLnYxLlBheW91dBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEg0KBXVuaXRzGGUgASgEIlwKBlBheW91dBIKCgJ0bxgBIAEoCRIOCgZhbW91bnQYAiABKAQSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhINCgV1bml0cxhlIAEoBCKKAQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEEicKBWFzc2V0GGQgASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24SEwoLcHJpY2VfdW5pdHMYZSABKAQSFQoNYXJyaXZlZF91bml0cxhmIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common]);
+  fileDesc("ChhsZWRnZXJfd2l0aGRyYXdhbHMucHJvdG8SCmtlc3RyZWwudjEiLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCI1ChdGb2xsb3dXaXRoZHJhd2FsUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiaQoYRm9sbG93V2l0aGRyYXdhbFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgp3aXRoZHJhd2FsGAIgASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEhEKCWhlYXJ0YmVhdBgDIAEoCCJPChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCRINCgVhc3NldBhkIAEoCSKxAQoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYBSABKAgSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbiL4BAoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlEg8KB2RlbGF5ZWQYMiABKAgSIgoGcGF5b3V0GDMgASgLMhIua2VzdHJlbC52MS5QYXlvdXQSJgoHbWVzc2FnZRg0IAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEiAKBG93ZWQYNSABKAsyEi5rZXN0cmVsLnYxLlBheW91dBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEg0KBXVuaXRzGGUgASgEIlwKBlBheW91dBIKCgJ0bxgBIAEoCRIOCgZhbW91bnQYAiABKAQSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhINCgV1bml0cxhlIAEoBCKKAQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEEicKBWFzc2V0GGQgASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24SEwoLcHJpY2VfdW5pdHMYZSABKAQSFQoNYXJyaXZlZF91bml0cxhmIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common]);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -63,6 +63,61 @@ export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PUR
   messageDesc(file_ledger_withdrawals, 1);
 
 /**
+ * @generated from message kestrel.v1.FollowWithdrawalRequest
+ */
+export type FollowWithdrawalRequest = Message<"kestrel.v1.FollowWithdrawalRequest"> & {
+  /**
+   * @generated from field: string id = 1;
+   */
+  id: string;
+
+  /**
+   * As in MoveRequest.
+   *
+   * @generated from field: uint64 expiry = 2;
+   */
+  expiry: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.FollowWithdrawalRequest.
+ * Use `create(FollowWithdrawalRequestSchema)` to create a new message.
+ */
+export const FollowWithdrawalRequestSchema: GenMessage<FollowWithdrawalRequest> = /*@__PURE__*/
+  messageDesc(file_ledger_withdrawals, 2);
+
+/**
+ * A message has the fields of WithdrawalResponse, or else is a heartbeat.
+ *
+ * @generated from message kestrel.v1.FollowWithdrawalResponse
+ */
+export type FollowWithdrawalResponse = Message<"kestrel.v1.FollowWithdrawalResponse"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: kestrel.v1.Withdrawal withdrawal = 2;
+   */
+  withdrawal?: Withdrawal | undefined;
+
+  /**
+   * It is sent after 5 s without another message, and says only that the replica is in touch with its leader. Leave one that is silent for 10 s.
+   *
+   * @generated from field: bool heartbeat = 3;
+   */
+  heartbeat: boolean;
+};
+
+/**
+ * Describes the message kestrel.v1.FollowWithdrawalResponse.
+ * Use `create(FollowWithdrawalResponseSchema)` to create a new message.
+ */
+export const FollowWithdrawalResponseSchema: GenMessage<FollowWithdrawalResponse> = /*@__PURE__*/
+  messageDesc(file_ledger_withdrawals, 3);
+
+/**
  * @generated from message kestrel.v1.WithdrawalsRequest
  */
 export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
@@ -98,7 +153,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger_withdrawals, 2);
+  messageDesc(file_ledger_withdrawals, 4);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -146,7 +201,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger_withdrawals, 3);
+  messageDesc(file_ledger_withdrawals, 5);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -309,7 +364,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger_withdrawals, 4);
+  messageDesc(file_ledger_withdrawals, 6);
 
 /**
  * Payout is money from the escrow to an account on the ledger.
@@ -345,7 +400,7 @@ export type Payout = Message<"kestrel.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_ledger_withdrawals, 5);
+  messageDesc(file_ledger_withdrawals, 7);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -396,5 +451,5 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger_withdrawals, 6);
+  messageDesc(file_ledger_withdrawals, 8);
 
