@@ -88,9 +88,10 @@ func measure(ctx context.Context) error {
 	wait.For(ctx, *stay)
 	reportCosts(before, began, sample(nodes.Replicas))
 	others.report("while they wait")
-	if *fault == "kill" {
+	switch *fault {
+	case "kill":
 		nodes.Replicas[0].Kill()
-	} else if *fault == "freeze" {
+	case "freeze":
 		nodes.Replicas[0].Pause()
 	}
 	if err := nodes.Validators[0].Start(); err != nil {

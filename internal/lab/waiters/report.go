@@ -27,7 +27,10 @@ func timeCommits(ctx context.Context) *sync.Map {
 	for _, addr := range addrs() {
 		c, _ := client.Dial([]string{addr}, ca) // The address has been dialled before.
 		go func() {
-			for range c.Follow(ctx, 0, client.GameOnly(), client.OnHead(func(head uint64) { commits.LoadOrStore(head, time.Now()) })) { //nolint:revive // Only the heads matter.
+			for _, err := range c.Follow(ctx, 0, client.GameOnly(), client.OnHead(func(head uint64) { commits.LoadOrStore(head, time.Now()) })) {
+				if err != nil && ctx.Err() == nil {
+					fmt.Println("following a replica:", err)
+				}
 			}
 		}()
 	}
