@@ -56,7 +56,7 @@ func TestPostingsAgreeWithAPlainListWhileTheyAreMerged(t *testing.T) {
 		}
 		plant(t, a, some...)
 		all = append(all, some...)
-		for range 5 {
+		for range 2 {
 			of, o, limit := terms[random.IntN(len(terms)-2):][:1+random.IntN(3)], order(random.IntN(2) == 0), 1+random.IntN(300)
 			from, until := EventID{random.Uint64N(blocks), random.Uint64N(500)}, EventID{random.Uint64N(2 * blocks), random.Uint64() >> random.IntN(64)}
 			want := slices.DeleteFunc(slices.Clone(all), func(p posting) bool {

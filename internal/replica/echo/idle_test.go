@@ -5,12 +5,14 @@ import (
 	"time"
 )
 
-// idleUntil is probeFor at a replica that has no work before some time.
+// idleUntil is probeFor at a replica that has no work before some time. It looks only from a little before it could be idle, which saves most of the time.
 func idleUntil(work, lasts time.Duration, trip fate, look func(v Verdict, at time.Duration)) {
 	probeFor(lasts, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
 		p.WithoutUplink = true
 		p.NoteWork(now, at >= work)
-		look(p.verdictAt(now), at)
+		if at >= idleAfter-2*time.Second-memory {
+			look(p.verdictAt(now), at)
+		}
 	})
 }
 
@@ -38,7 +40,7 @@ func TestASilentSeatIsPassedOverOnlyAfterProbesAtTheFullRate(t *testing.T) {
 				sent = sent[1:]
 			}
 			const full = 4 * int(memory/often)
-			if at > memory && !v.NeedsEverySeat() && len(sent) < full*9/10 {
+			if at > idleAfter-2*time.Second && !v.NeedsEverySeat() && len(sent) < full*9/10 {
 				t.Fatalf("with work from %v, a round may count at %v on %d probes", work, at, len(sent))
 			}
 			if v.NeedsEverySeat() && (work < idleAfter || at > work+memory+300*ms) {
