@@ -19,10 +19,10 @@ import (
 func (s *Service) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
 	case id.Kind == parts.OfInbox:
-		if packed, ok := s.copies.Get(id, s.packsByWeight()); ok {
+		if packed, ok := s.copies.Get(id, s.rolls()); ok {
 			return packed, true
 		}
-		return s.Applied.Inboxes.Get(id, s.packsByWeight())
+		return s.Applied.Inboxes.Get(id, s.rolls())
 	case id.Kind == parts.OfEpochHeader:
 		return s.readEpochHeaders(id)
 	case id == parts.ManifestOf(s.Chain):
@@ -39,9 +39,9 @@ func (s *Service) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	return s.store.Get(id)
 }
 
-// packsByWeight reports whether the closed epochs are those of a Rolling chain, by its own ledger or by the leader's head.
-// Until then a node of an earlier release may be defending them, which cannot read that packing.
-func (s *Service) packsByWeight() bool { return s.ownRolls.Load() || s.headRolls.Load() }
+// rolls reports whether the closed epochs are those of a Rolling chain, by its own ledger or by the leader's head.
+// Until then a node of an earlier release may be defending them, which cannot read inboxes that are packed by weight.
+func (s *Service) rolls() bool { return s.ownRolls.Load() || s.headRolls.Load() }
 
 // Handler is the API of parts, on the public port and on the peers'.
 func (s *Service) Handler() (path string, handler http.Handler) {

@@ -48,7 +48,7 @@ const (
 func (s *Service) ReadSeatsPart(id parts.ID) (packed []byte, ok bool) {
 	packed, ok = s.ReadPart(id)
 	if !ok {
-		packed, ok = s.past.get(id, s.packsByWeight())
+		packed, ok = s.past.get(id, s.rolls())
 	}
 	if !ok {
 		s.Applied.RLock()

@@ -60,7 +60,7 @@ type Service struct {
 	uploads chan upload
 	held    atomic.Uint64 // see HeldByMajority
 
-	ownRolls, headRolls atomic.Bool // See packsByWeight.
+	ownRolls, headRolls atomic.Bool // See rolls.
 
 	// ahead lists the states that the peers kept when this replica started. The store keeps
 	// those instead, until this replica's ledger has recorded as new a state, or has passed a barrier.

@@ -20,8 +20,18 @@ type upload struct {
 // The queue of uploads holds two lanes of parts. Several are stored at once, since each must be packed.
 const uploadsQueued, uploadWriters = 128, 4
 
-// Lacking implements hearing.Parts. The seats' loop calls it, so it never waits.
-func (s *Service) Lacking() []parts.ID { return s.store.Lacking() }
+// partsPerRound spreads an upload over several blocks, on a chain that has one every minute. Every replica hashes, packs and
+// syncs the same parts at the same moment. A whole state at once would leave no majority free to commit a block promptly.
+const partsPerRound = 48
+
+// Lacking implements hearing.Parts. The seats' loop calls it as it deals turns, so it never waits.
+func (s *Service) Lacking() []parts.ID {
+	ids := s.store.Lacking()
+	if s.rolls() {
+		return ids[:min(len(ids), partsPerRound)]
+	}
+	return ids
+}
 
 // Put implements hearing.Parts, and never waits. It drops a part if the store has fallen behind. It will be asked for again.
 func (s *Service) Put(id parts.ID, data []byte) (kept bool, err error) {

@@ -20,19 +20,20 @@ import (
 // and inboxes that the leader's head names, and holds that in memory. It does so once, and whether or not a seat asks. So no seat
 // can make it fetch more, and it does not matter why its own ledger or disk is of no use.
 
-// namedStates lists the recorded state, those before it that are still kept, and the target if that is newer. Every replica makes the genesis's itself.
+// namedStates lists the recorded state, the target if that is newer, and last the older ones that are kept, which no seat may have any more.
+// Every replica makes the genesis's itself.
 func namedStates(head seatwire.Summary) (states []partstore.State) {
 	recorded := head.Standing.RecordedEpoch()
 	if recorded > 0 {
 		states = append(states, partstore.State{Epoch: recorded, Root: head.Standing.State, Recorded: true})
 	}
+	if t := head.Settlement; t.Target > recorded {
+		states = append(states, partstore.State{Epoch: t.Target, Root: t.TargetEnd})
+	}
 	for _, old := range append([]seatwire.Previous{head.Settlement.Previous}, head.Settlement.Between...) {
 		if 0 < old.Back && old.Back < recorded {
 			states = append(states, partstore.State{Epoch: recorded - old.Back, Root: old.Root})
 		}
-	}
-	if t := head.Settlement; t.Target > recorded {
-		states = append(states, partstore.State{Epoch: t.Target, Root: t.TargetEnd})
 	}
 	return states
 }
