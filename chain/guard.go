@@ -89,7 +89,7 @@ func numberBits(n uint64) uint64 { return LengthBits + uint64(max(bits.Len64(n)-
 // Weight is what a message costs a validator without a disk. That downloads later messages while it executes earlier ones, so only the slower counts.
 func (m Message) Weight() uint64 {
 	least := uint64(LeastWeight)
-	if m.Kind == abi.Transfer {
+	if m.Type() == abi.Transfer {
 		least = leastTransferWeight
 	}
 	return max(least, m.PackedBits()+proofWeight, ceilDiv(uint64(m.Allowance), StepsPerBit))

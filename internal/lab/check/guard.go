@@ -51,7 +51,7 @@ func weightOf(message chain.Message) uint64 {
 	default:
 		length = 49 + number(message.Amount)
 	}
-	if message.Kind == abi.Transfer {
+	if message.Type() == abi.Transfer {
 		return max(80, length+4)
 	}
 	return max(48, length+4, roundUp(uint64(message.Allowance), 8))
