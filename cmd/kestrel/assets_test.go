@@ -190,6 +190,7 @@ func TestTheCouncilListsAnAssetWhoseIssuerMintsUntilItIsStopped(t *testing.T) {
 	term.run("kestrel asset burn 3 --asset GOLD --key issuer.key; kestrel asset show | tr -s ' '", "GOLD 3 2.500 GOLD 0.000 GOLD stopped", "USD 2 $")
 	pass("heir.json", "--change USD --issuer "+heir, "gives it a new issuer")
 	term.run("kestrel asset show USD", heir, "allowed from block")
+	term.run("kestrel status", "Issuer   "+heir+" may mint USD after")
 	term.fail("kestrel asset mint 1 --asset USD --key heir.key", "minting_stopped")
 }
 

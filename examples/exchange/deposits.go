@@ -97,21 +97,25 @@ const pagesPerSave = 32
 // read books some pages of a feed. It returns the cursor up to which it has booked, even if it fails.
 func (x *exchange) read(ctx context.Context, address chain.Key, s *statement, cursor string, customerOf func(*api.Event) string) (string, error) {
 	for range pagesPerSave {
-		feed, err := x.watcher.Feed(ctx, &api.FeedRequest{Key: address.String(), Cursor: cursor})
+		request := &api.FeedRequest{Key: address.String(), Cursor: cursor}
+		if !x.Asset.IsDollars() {
+			request.Asset = x.Asset.ID.String()
+		}
+		feed, err := x.watcher.Feed(ctx, request)
 		if undone := api.UndoneIn(err); undone != nil {
 			return x.rewind(ctx, s, cursor, undone)
 		} else if err != nil {
 			return cursor, err
 		}
 		own := sync.OnceValue(x.sweepers)
-		if slices.ContainsFunc(feed.Events, func(e *api.Event) bool { return withinKestrel[e.Kind] && e.Credit(address, own()...) > 0 }) {
+		if slices.ContainsFunc(feed.Events, func(e *api.Event) bool { return withinKestrel[e.Kind] && e.CreditValue(address, own()...).Units > 0 }) {
 			if err := x.checkAlarms(ctx); err != nil {
 				return cursor, err
 			}
 		}
 		for _, e := range feed.Events {
-			x.book(s, credit{e.Resume, customerOf(e), e.Credit(address, own()...)})
-			s.Swept = s.Swept || e.Sent > 0 || e.LedgerOut > 0
+			x.book(s, credit{e.Resume, customerOf(e), e.CreditValue(address, own()...).Units})
+			s.Swept = s.Swept || e.SentValue().Units > 0 || e.LedgerOutValue().Units > 0
 		}
 		if cursor = cmp.Or(feed.Resume, feed.Cursor); !feed.More {
 			break
@@ -130,7 +134,14 @@ func (x *exchange) checkAlarms(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return client.GatherAlarms(ctx, status, x.watcher).Err()
+	if x.Asset.IsDollars() {
+		return client.GatherAlarms(ctx, status, x.watcher).Err()
+	}
+	asset, err := x.ledger.Asset(ctx, x.Asset.ID.String()) // Its escrow can be short by itself.
+	if err != nil {
+		return err
+	}
+	return client.GatherAlarmsOf(ctx, status, asset, x.watcher).Err()
 }
 
 // sweepers lists the addresses whose money has been credited already. What the paying account sends was debited first, so that is new money.
@@ -182,7 +193,7 @@ func (x *exchange) rewind(ctx context.Context, s *statement, cursor string, undo
 			next = s.Gaps[settled-1].From
 		}
 		for _, c := range s.Credits[kept:] {
-			log.Printf("taking %d cents back from %q, since a restore has undone the deposit at %s", c.Amount, c.Customer, c.Cursor)
+			log.Printf("taking %s back from %q, since a restore has undone the deposit at %s", x.Asset.Format(c.Amount), c.Customer, c.Cursor)
 			x.Credited[c.Customer] -= min(c.Amount, x.Credited[c.Customer])
 		}
 		s.Credits, s.Gaps, x.changed = s.Credits[:kept], s.Gaps[:settled], true
@@ -197,7 +208,7 @@ func (x *exchange) settle(ctx context.Context, customer string, address chain.Ke
 	if err != nil {
 		return err
 	}
-	onLedger, err := x.ledger.Account(ctx, address)
+	onLedger, err := x.ledger.Purse(ctx, address, x.Asset.ID)
 	if err != nil {
 		return err
 	}
@@ -207,12 +218,12 @@ func (x *exchange) settle(ctx context.Context, customer string, address chain.Ke
 		if height := api.PositionOf(now).Height; err != nil || onLedger.Height != height || inKestrel.Unconfirmed.GetHeight() != height {
 			return err // If a block came between the answers, the next round tries again.
 		}
-		if inKestrel.Unconfirmed.Balance > 0 {
+		if inKestrel.Unconfirmed.Held() > 0 {
 			if err := x.checkAlarms(ctx); err != nil {
 				return err
 			}
 		}
-		held = onLedger.Account.Balance + inKestrel.Unconfirmed.Balance
+		held = onLedger.Account.Value().Units + inKestrel.Unconfirmed.Held()
 	}
 	for _, c := range s.Credits {
 		booked += c.Amount

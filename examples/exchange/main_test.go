@@ -101,7 +101,7 @@ func TestOneMistypedAddressHoldsUpNoOtherRequest(t *testing.T) {
 	if err := os.WriteFile("requests.json", []byte(text), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if got := readRequests(); len(got.Addresses) != 1 || len(got.Withdrawals) != 1 || got.Withdrawals["good"].Amount != 1 {
+	if got := readRequests("requests.json"); len(got.Addresses) != 1 || len(got.Withdrawals) != 1 || got.Withdrawals["good"].Amount != 1 {
 		t.Errorf("it reads %v", got)
 	}
 }

@@ -12,6 +12,14 @@ import (
 
 // This file stands in for a database.
 
+// file is books.json, say, or books.EUR.json. So no program that knows only dollars finds the sums of another asset.
+func (b *books) file(name string) string {
+	if b.Asset.IsDollars() {
+		return name + ".json"
+	}
+	return name + "." + b.Asset.Symbol + ".json"
+}
+
 // save replaces the books whole, and returns once a power cut could not undo that.
 // It ends the program if it fails, since nothing may be done that the books do not show.
 func (b *books) save() {
@@ -21,7 +29,7 @@ func (b *books) save() {
 	must(err)
 	_, err = file.Write(text)
 	must(errors.Join(err, file.Sync(), file.Close()))
-	must(os.Rename("books.new", "books.json"))
+	must(os.Rename("books.new", b.file("books")))
 	dir, err := os.Open(".")
 	must(err)
 	must(errors.Join(dir.Sync(), dir.Close()))

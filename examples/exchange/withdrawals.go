@@ -25,11 +25,11 @@ func (x *exchange) pay(ctx context.Context, id string, r request) error {
 	}
 	if !ordered {
 		// The payer bears the price of a new account, so a customer could drain the exchange a cent at a time.
-		payee, err := x.ledger.Account(ctx, r.To)
+		payee, err := x.ledger.Purse(ctx, r.To, x.Asset.ID)
 		if err != nil || payee.Account == nil {
 			return cmp.Or(err, error(chain.UnknownAccount))
 		}
-		if order, err = x.ledger.Prepare(ctx, x.payer, chain.Pay{To: r.To, Amount: r.Amount}); err != nil {
+		if order, err = x.ledger.Prepare(ctx, x.payer, chain.WithSum(chain.Pay{To: r.To}, x.Asset.Of(r.Amount).Sum())); err != nil {
 			return err
 		}
 		if err := x.creditsStand(ctx, r.Customer); err != nil {
@@ -181,9 +181,9 @@ func (x *exchange) debitReturned(ctx context.Context, standing uint64) error {
 		if err != nil && !errors.Is(err, client.ErrPruned) {
 			return err
 		}
-		if _, amount := chain.Money(g.Order.Move); found.GetMove() != nil {
+		if found.GetMove() != nil {
 			x.Orders[g.ID], x.Debtor[g.ID] = g.Order, g.Debtor
-			x.Debited[g.Debtor] += amount
+			x.Debited[g.Debtor] += chain.SumOf(g.Order.Move).Units
 		}
 	}
 	return nil
@@ -191,8 +191,7 @@ func (x *exchange) debitReturned(ctx context.Context, standing uint64) error {
 
 // giveBack drops an order that this history can never pay. The request may have been amended since, so only the books say what was debited.
 func (x *exchange) giveBack(id, debtor string) {
-	_, amount := chain.Money(x.Orders[id].Move)
-	x.Debited[debtor] -= amount
+	x.Debited[debtor] -= chain.SumOf(x.Orders[id].Move).Units
 	x.GivenBack = append(x.GivenBack, givenBack{id, debtor, x.Orders[id]})
 	delete(x.Orders, id)
 	delete(x.Debtor, id)

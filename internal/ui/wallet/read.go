@@ -134,6 +134,9 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	if a := s.Amendments; a.GetNotice() != "" {
 		fmt.Fprintf(&text, "Amending %s\n", strings.Join(append([]string{a.Notice}, a.Changes...), "\n         "))
 	}
+	for _, notice := range s.IssuerNotices {
+		fmt.Fprintf(&text, "Issuer   %s\n", notice)
+	}
 	fmt.Fprintf(&text, "Epochs   %d is open, and %d confirmed", s.OpenEpoch, s.ConfirmedEpoch)
 	if s.ConfirmedEpoch+1 < s.OpenEpoch {
 		fmt.Fprintf(&text, "; %d is being decided", s.ConfirmedEpoch+1)
