@@ -61,6 +61,7 @@ Its fee and tip are dollars, so the tip is held to what the seller has. A seller
 **The exchange has one asset for each set of books, and the asset is in the files' names.** A field in `books.json` would do for this release. But the last release's exchange would pass over it, and pay credits of euros in dollars.
 
 **The issuer's books change only by its own feed.** Marking a lock as minted when `SendOnce` returns is shorter, but a restore just then would lose the mint unnoticed. Now one cursor covers all that is booked.
+An issuer with no account in its asset has no feed of it, which the first run showed: four mints were made, and none was booked. So it refuses to start without one.
 After a restore it stops, since a release outside cannot be taken back.
 
 **The pool is a new file beside the old swap,** which stored scenarios, the golden chains and the raw guest's tests still run. A call has one limit, so a provider puts each asset aside in a call of its own, and then joins.

@@ -52,7 +52,7 @@ func (e *example) killAtRandom() {
 func (e *example) runUntil(condition string) {
 	e.t.Helper()
 	defer e.live()()
-	e.run("until " + condition + "; do (( SECONDS < 60 )) || { tail log books*; exit 1; }; sleep 0.1; done")
+	e.run("until " + condition + " >/dev/null; do (( SECONDS < 60 )) || { tail log books*; exit 1; }; sleep 0.1; done")
 }
 
 func TestTheExampleExchangeDealsInOneAssetAlone(t *testing.T) {
@@ -82,6 +82,8 @@ func TestTheExampleIssuerMintsAndBurnsOnceHoweverItIsKilled(t *testing.T) {
 	s := startExample(t, "issuer", "-asset", "WETH")
 	issuer, ann := s.newKey("issuer"), s.newKey("ann")
 	s.run("kestrel pay " + issuer + " 50; kestrel asset propose w.json --list WETH:8 --issuer " + issuer + "; kestrel asset sign w.json --key authority.key; kestrel asset announce w.json")
+	s.fail(s.program+" "+strings.Join(s.flags, " "), "no feed of its mints")
+	s.run("for verb in mint burn; do kestrel asset $verb 0.00000001 --asset WETH --key issuer.key; done")
 	locks := `"dust": {"To": "` + ann + `", "Wei": 9999999999}, "negative": {"To": "` + ann + `", "Wei": -10000000000}, "nobody": {"Wei": 10000000000}`
 	lock := func(id string) {
 		locks += fmt.Sprintf(`, %q: {"To": %q, "Wei": 21234567891234567891}`, id, ann)
@@ -91,21 +93,21 @@ func TestTheExampleIssuerMintsAndBurnsOnceHoweverItIsKilled(t *testing.T) {
 		lock(id)
 		s.killAtRandom()
 	}
-	s.runUntil("jq -e '.Minted | length == 4' books.json")
+	s.runUntil("jq -e '.Minted | length == 5' books.json") // The first opened its account.
 	s.run("kestrel pay " + ann + " 5; kestrel pay " + issuer + " 1 --asset WETH --key ann.key; kestrel pay " + issuer + " 3 --asset EUR --tag 0xann")
 	for range 4 {
 		s.run("kestrel pay " + issuer + " 0.5 --asset WETH --tag 0xann --key ann.key --anew")
 		s.killAtRandom()
 	}
 	for range 2 {
-		s.runUntil(`jq -e '[.Releases[]] == [range(4) | {To: "0xann", Wei: 5e17}] and .Due == {} and (.Minted | length) == 4' books.json`)
+		s.runUntil(`jq -e '[.Releases[]] == [range(4) | {To: "0xann", Wei: 5e17}] and .Due == {} and (.Minted | length) == 5' books.json`)
 		s.run("kestrel asset show WETH; kestrel balance "+ann, "Supply   82.93827156 WETH", "81.93827156 WETH on the ledger")
 		s.run("rm books.json")
 	}
 
 	restore := s.backUp()
 	lock("undone")
-	s.runUntil("jq -e '.Minted | length == 5' books.json")
+	s.runUntil("jq -e '.Minted | length == 6' books.json")
 	restore()
 	s.runUntil("grep 'a person must compare' log")
 }

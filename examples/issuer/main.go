@@ -10,8 +10,10 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"maps"
 	"math/big"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,14 +78,15 @@ func main() {
 	must(errors.Join(keyErr, dialErr, lockDirectory()))
 	must(s.open(context.Background(), id, *asset))
 
-	for ; ; time.Sleep(100 * time.Millisecond) {
+	for logged := ""; ; time.Sleep(100 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		err := s.round(ctx)
 		cancel()
 		if errors.Is(err, client.ErrUndone) {
 			log.Fatalf("a person must compare the books with the feed, since %v", err)
-		} else if err != nil {
-			log.Print(err)
+		} else if err != nil && err.Error() != logged {
+			logged = err.Error()
+			log.Print(logged)
 		}
 	}
 }
@@ -103,6 +106,9 @@ func (s *issuer) open(ctx context.Context, id chain.ID, name string) error {
 	}
 	if id == (chain.ID{}) || s.Chain != id || s.Asset != asset || asset.IsDollars() || listed.Issuer != s.key.String() {
 		return errors.New("give -chain, -asset and its issuer's -key; they must stay what these books were begun with")
+	}
+	if purse, err := s.ledger.Purse(ctx, s.key, asset.ID); err != nil || purse.Account == nil {
+		return cmp.Or(err, errors.New("the issuer has no account in the asset, and so no feed of its mints; mint it one unit, and burn that"))
 	}
 	if s.Cursor == "" { // An empty cursor would pass over whatever has been pruned.
 		s.Cursor, err = s.ledger.CursorAt(ctx, "", listed.Listed)
@@ -128,8 +134,8 @@ func (s *issuer) round(ctx context.Context) error {
 	if err := load("locks.json", &locks); err != nil {
 		return errors.Join(append(errs, err)...)
 	}
-	for id, l := range locks {
-		name := "lock " + id
+	for _, id := range slices.Sorted(maps.Keys(locks)) {
+		name, l := "lock "+id, locks[id]
 		if s.Minted[s.reference(name)] {
 			continue
 		}
