@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +66,7 @@ type Chain struct {
 	tentative atomic.Pointer[tentative]
 
 	// filling is held while the inboxes are filled from the archive, and guards unread.
-	filling sync.Mutex
+	filling wait.Lock
 	unread  map[uint64]uint64 // Each inbox that is still to be filled has all the messages before this block.
 
 	// Committed is the block that is being applied, or else the last that came by the log.

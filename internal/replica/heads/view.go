@@ -24,7 +24,7 @@ type Teller struct {
 	Trial   bool
 
 	own     wait.Latest[ownView]
-	viewing sync.Mutex // It is held while own is replaced, so that an older view cannot overtake a newer one.
+	viewing wait.Lock // It is held while own is replaced, so that an older view cannot overtake a newer one.
 }
 
 // Run tells the port of each change until ctx ends.

@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,7 +65,7 @@ type Service struct {
 	// those instead, until this replica's ledger has recorded as new a state, or has passed a barrier.
 	// They are not trusted further, since a peer's disk may be from before an accepted loss.
 	ahead    atomic.Pointer[[]partstore.State]
-	updating sync.Mutex // so that an older list cannot overtake a newer one
+	updating wait.Lock // so that an older list cannot overtake a newer one
 
 	first        firstState
 	past         past

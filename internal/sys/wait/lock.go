@@ -2,7 +2,7 @@ package wait
 
 import "sync"
 
-// Lock is a mutex that may be held while a disk hangs. A wait for a sync.Mutex would stop a simulated clock, and so the hang
+// Lock is a mutex that may be held while a disk hangs, or while its holder waits for an [RWLock]. A wait for a sync.Mutex would stop a simulated clock, and so the hang
 // would never end. Its zero value is unlocked.
 type Lock struct {
 	once sync.Once
