@@ -11,6 +11,35 @@ Five replicas, a validator, a watcher and the load shared eight virtual cores of
 Other work overloaded the rest of the machine throughout, and slowed these cores by up to a third from one minute to the next. So only runs by turns can be compared. On this machine `fb3032d8` costs 1.6 times what it did on the one where 45 and 30 µs were measured.
 A block's time is from its header's time until a replica streams it to a client. For a round trip, a proxy delayed the bytes between replicas by 50 ms each way, and limited no bandwidth.
 
+## The results
+
+Each run measured 16 s, after 6 s of load. These are on loopback, at 10,000 a second. The new program also has that day's smaller index and idle probes, and the rules of assets.
+
+| | `fb3032d8`, four runs | now, three runs | without huge pages, one run |
+|---|---|---|---|
+| µs for each move at the leader | 71.5, 71.5, 70.1, 66.1 | 57.9, 53.7, 51.4 | 57.4 |
+| at a follower | 45.1, 45.5, 44.5, 42.3 | 41.5, 38.9, 37.2 | 40.7 |
+| ms to build | 222, 204, 218, 199 | 147, 130, 116 | 143 |
+| ms to commit and apply, at the leader | 232, 219, 203, 189 | 63, 61, 59 | 60 |
+| ms from the cut until the first replica streams it | 421, 389, 428, 386 | 246, 219, 219 | 245 |
+| until the third does | 489, 449, 494, 418 | 421, 362, 360 | 408 |
+| the leader's peak, MiB | 597, 598, 608, 617 | 631, 576, 623 | 583 |
+
+So the leader's cost fell by about a quarter, and a follower's by an eighth. Before this work, the development version cost 73.6 and 45.6 µs in a run of 30 s. The run without huge pages lies within the others' range, so only the benchmark shows their gain.
+
+These have a round trip of 100 ms between the replicas, and are one run each.
+
+| offered a second | | ms to build | to commit and apply | until the first replica streams it, and the third | p99 to be saved, s |
+|---|---|---|---|---|---|
+| 10,000 | before this work | 221 | 305 | 560, 643 | 2.44 |
+| | after | 133 | 156 | 331, 426 | 2.39 |
+| 20,000 | before | 475 | 649 | 1,164, 1,302 | 5.91, and a tenth unanswered at the end |
+| | after | 257 | 223 | 587, 1,013 | 2.88; 3.09 in the worst second |
+| 24,000 | before | 599 | 601 | 1,321, 1,581 | 13.8, and a third unanswered at the end |
+| | after | 529 | 260 | 873, 1,466 | 5.60 |
+
+At 20,000 a second the p99 was within 3 s, narrowly, and for only 22 s. From there on the eight cores are the limit, since four followers execute at once beside the load. No leader handed over. The load used `SubmitBatch`.
+
 ## Each change by itself
 
 `BenchmarkMix` in package `pool` times the leader's steps on one thread, with blocks of 20,000. These are three runs by turns.
@@ -88,3 +117,14 @@ When a block is full, the moves of busy senders go last, so almost every batch h
 
 Every replica found a snapshot worthwhile after the same block, since that depends only on the blocks. So all five encoded and wrote one at once. Each now waits for its own two blocks in ten, which adds up to nine blocks to a restart.
 This follows from reading the code. No run was long enough to time it.
+
+## A lost leader
+
+Nothing was changed for this, since [the guess](failover.md#on-real-processes) was that the new leader's first block took too long. These are the worst epoch's p99 to be saved in `leader-killed`, on edition 5 with 200 seats, on the same eight cores.
+
+| withdrawals a second | before | now |
+|---|---|---|
+| 5,000 | 3.10 s | 2.94, 2.47 and 2.52 s |
+| 10,000, with a fiftieth of the users on connections of their own | 3.78 and 28.4 s, on edition 4 | 2.96 and **4.54** s |
+
+The earlier figures are not from runs by turns. The run of 4.54 s had epochs of 3.17 and 3.05 s before the kill, so its cores were already short. Every move was saved in all five.
