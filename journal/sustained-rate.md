@@ -53,7 +53,7 @@ A plain limit is used up at the blocks' full rate, and then stops traffic until 
 | a plain limit | `proofs/guard`: blocks fall to the 512 reserved withdrawals |
 | a limit that grows with the recorded state's age | not built. A record after a quiet time lowers it by more than the record frees, and stops traffic |
 | each block takes a share of what is left | not built alone. After a burst the rate decays to a hundredth within five of its time constants |
-| **a token bucket, whose refill falls to a 64th of what is left** | `proofs/guard`: no block takes fewer than 7,263. On the ledger itself, the worst minute has 7,454 a second, and later windows 13,216 |
+| **a token bucket, whose refill falls to a 64th of what is left** | `proofs/guard`: no block takes fewer than 6,674. On the ledger itself, the worst minute has 6,891 a second, and later windows 12,216 |
 
 The bucket never holds more than the guard's room, so admission has one test. It lacks nothing for what is recorded, which is why quick records allow full blocks.
 When both budgets are spent as well, no record comes for 7 minutes more. Blocks then do fall to their reserves, gradually.
@@ -78,6 +78,25 @@ By arithmetic a seat's votes are then late for at most about 200 s.
 
 **Uploads.** The stress test saw a gap of 3.1 to 3.5 s after each upload of 8.39 million accounts, with all nodes on nine full cores. Zstandard took 62% of a replica's work on an upload, since it ran once to lose to the columns, and once more for the file.
 It now runs at its fastest level, and for a download only if the columns save less than half. `BenchmarkAnUpload` fell from 1.46, 1.60 and 1.62 s to 0.63, 0.66 and 0.70, by turns on crowded cores.
+**That was not enough.** With 8.39 million accounts at 10,100 a second on 8 cores, a block was still late at each upload. All five replicas did the same work at the same moment. They now ask for 48 parts in a round, so such a state takes about 11 blocks.
+
+| one run each, with two uploads | longest gap, ms | p99 to be saved, ms | worst minute |
+|---|---|---|---|
+| cheaper packing alone | 3,168 | 4,910 | 9,962 |
+| and 48 parts in a round | 2,023 | 2,450 | 10,107 |
+
+The second build also had a quarter of an hour of other changes, and the machine's other load differed.
+
+**A wrong guess: that only time limits the guard.** At first every message weighed at least 48 bits, so a transfer of a cent weighed 60. With 10 million of those pending over 8.39 million accounts, a wiped validator held 3,113 MiB, and peaked at 4,713 with no limit on its collector.
+A profile put two fifths of that in the histories' logs of tiles' roots, which grow with each balance that changes. That is about 285 bytes for each transfer in all, and a guard full of them would have needed 3.5 GiB.
+
+| option | verdict |
+|---|---|
+| log no roots of the middle tier | saves a sixth, but adds about 5 ms to each replay, where a round allows under 1 |
+| checkpoints twice as far apart | saves a twentieth, and doubles each replay |
+| **a transfer weighs at least 80 bits** | at most 9.2 million of them, or about 2.6 GiB. The mix's rate falls from 13,200 to 12,200 |
+
+Those savings are by arithmetic.
 
 ## Measured
 
@@ -85,14 +104,28 @@ All of it ran on a machine whose other cores were overloaded, and each figure is
 
 | on the ledger's rules alone, at the default constants, with uploads of 10 blocks | offered | worst minute | most unrecorded, MiB |
 |---|---|---|---|
-| beside a holdout, 900 blocks | 12,000 | 12,000 | 68 |
-| all vote, 900 blocks | 24,000 | 24,000 | 16 |
-| beside a holdout, 1,200 blocks | 24,000 | 7,454 | 81 |
+| beside a holdout, 900 blocks | 11,500 | 11,500 | 70 |
+| all vote, 900 blocks | 24,000 | 24,000 | 17 |
+| beside a holdout, 1,200 blocks | 24,000 | 6,891 | 81 |
 
     KESTREL_LONG=1 go test ./internal/rules/ledger -v -run 'SustainTheMix|TooMuchTraffic'
 
 `sustained-holdout` was cut to 220 s, with a window of 48 ticks and epochs still 30 apart, and played on 8 cores. It saved 10,068 a second in its worst minute, with a p99 of 2.72 s, and kept every promise. Its longest gap was 2.04 s, through two uploads.
 `sustained`, at 20,200 a second, **did not keep up on those cores,** of which the drill's own process took three. It saved about 9,000 a second, and we stopped it after two minutes.
+`guard-slows` offered 1,500 a second to a guard that allowed about 1,080. Each 16 s saved between 16,800 and 17,200, all that waited were saved later, and the checker's model agreed. Its floor on the load was our own slip in arithmetic, which failed the run and was then corrected.
+Those three drills ran before a transfer's least weight rose.
+
+Each wipe below starts from the largest state, with the accounts' assets. Three stand-in replicas give 1.31 MB a second in all, with no headers or delay, and the validator shares three cores with them. At 1.12 MB a second, each download would take a sixth longer.
+
+| benchmark | guard, MiB | download, MB | back after, s | peak, MiB |
+|---|---|---|---|---|
+| `AWipeAtThePeak/random`: 18 pending epochs of the heaviest transfers | 88 | 219 | 167 | 1,124 |
+| `AWipeUnderTheKernel/scattered-stores-undone`: 2.5 billion steps, and 3,184 lies answered | 96 | 198 | 196 | 1,735 |
+| `AWipeAtThePeak/spread`, before the floor of 80 bits, with dollars only, on cores that two other jobs shared | 88 | 198 | **281** | **4,713** |
+SPREAD
+The third took 336 s of processor time, which 8 cores would overlap with its download of 150 s.
+
+    go test ./internal/lab/bench -run '^$' -bench 'AWipeAtThePeak|AWipeUnderTheKernel' -benchtime 1x -timeout 2h -lent 0
 
 ## What it costs, and what is left
 
