@@ -49,6 +49,15 @@ func honestSigned(blocks []*chain.Block) []uint64 {
 		}))
 }
 
+// honestCaughtUp adds to honestSigned the votes that only name an end. A seat with an empty bucket gets no offer, so those come first.
+// An end that is newer than the recorded state cannot have been fetched, so the seat has executed up to it.
+func honestCaughtUp(blocks []*chain.Block) []uint64 {
+	recorded := blocks[len(blocks)-1].Recorded
+	return append(honestSigned(blocks), heightsOf(blocks, func(m chain.Tally) bool {
+		return m.Vote.Last() > recorded && slices.ContainsFunc(m.Signers, func(s chain.Signer) bool { return s.Seat == 0 })
+	})...)
+}
+
 // watchedDisk calls a function before each read of one file.
 type watchedDisk struct {
 	cache.Dir
@@ -118,8 +127,8 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 			}
 			s.link("seat", soundPath, reached...)
 			const patience = 3 // That is too soon for it to have given up the older state.
-			if back := s.height; len(honestSigned(s.run(patience))) == 0 {
-				t.Errorf("it was cut off from block %d to %d, and then signed only in %v", began, back, honestSigned(s.run(20)))
+			if back := s.height; len(honestCaughtUp(s.run(patience))) == 0 {
+				t.Errorf("it was cut off from block %d to %d, and then signed only in %v", began, back, honestCaughtUp(s.run(20)))
 			}
 		})
 	}
