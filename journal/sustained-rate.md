@@ -122,8 +122,10 @@ Each wipe below starts from the largest state, with the accounts' assets. Three 
 | `AWipeAtThePeak/random`: 18 pending epochs of the heaviest transfers | 88 | 219 | 167 | 1,124 |
 | `AWipeUnderTheKernel/scattered-stores-undone`: 2.5 billion steps, and 3,184 lies answered | 96 | 198 | 196 | 1,735 |
 | `AWipeAtThePeak/spread`, before the floor of 80 bits, with dollars only, on cores that two other jobs shared | 88 | 198 | **281** | **4,713** |
-SPREAD
-The third took 336 s of processor time, which 8 cores would overlap with its download of 150 s.
+| the same with that floor, no calls, and the default `memory_mib`, on cores as crowded | 88 | 186 | **380** | 3,206 |
+
+**The last two missed the budget, and have not been run on 8 free cores.** Each got about one core, and took 336 and 369 s of processor time. That is over three times what `kestrel params` assumes for the last one's steps, though it includes the stand-ins, and a collector that ran often.
+Eight cores would hide that behind the download only if most of it runs in parallel, which we did not measure. If it does not, a transfer must weigh more.
 
     go test ./internal/lab/bench -run '^$' -bench 'AWipeAtThePeak|AWipeUnderTheKernel' -benchtime 1x -timeout 2h -lent 0
 
