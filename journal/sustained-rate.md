@@ -115,6 +115,9 @@ All of it ran on a machine whose other cores were overloaded, and each figure is
 `guard-slows` offered 1,500 a second to a guard that allowed about 1,080. Each 16 s saved between 16,800 and 17,200, all that waited were saved later, and the checker's model agreed. Its floor on the load was our own slip in arithmetic, which failed the run and was then corrected.
 Those three drills ran before a transfer's least weight rose.
 
+**`guard-slows` has not yet passed.** Played again afterwards on three starved cores, it saved 939 a second in its worst minute, and `Rates` named the guard. But the checker found one refusal as `busy` that it could not justify, with 65,129 moves waiting.
+A replica had just lost and regained its leader. So moves that it forwarded again may have used up the pool's 65,536 copies, but that is not traced.
+
 Each wipe below starts from the largest state, with the accounts' assets. Three stand-in replicas give 1.31 MB a second in all, with no headers or delay, and the validator shares three cores with them. At 1.12 MB a second, each download would take a sixth longer.
 
 | benchmark | guard, MiB | download, MB | back after, s | peak, MiB |
