@@ -144,3 +144,14 @@ func TestBothPagesShowACallAndEachOtherMoveInItsAssets(t *testing.T) {
 	b.find("eth")
 	b.see("ETH is a listed asset", `In escrow\s+999,998\.50000000 ETH`)
 }
+
+func TestBothPagesTellOfANewIssuer(t *testing.T) {
+	term, b, site := openWithAssets(t)
+	heir := term.newKey("heir")
+	term.run("kestrel asset propose p.json --change EUR --issuer " + heir + "; kestrel asset sign p.json --key authority.key; kestrel asset announce p.json")
+	b.visit(site)
+	b.see(heir + " may mint EUR after")
+	b.visit(site + "/wallet")
+	b.chooseTreasuryKey(term)
+	b.see(heir + " may mint EUR after")
+}

@@ -17,6 +17,6 @@ export function showNotices({ status, alarms, trouble }) {
     alarms?.unheard.map(({ source, text }) => h('p.note', `An alarm may go unseen, since ${source} does not vouch for the chain: ${sentence(text)}`)),
     alarms?.unknown && alarms.unheard.length === 0 && h('p.note', 'An alarm may go unseen, since this chain runs a program of its own, and this page has no watcher to ask.'),
     status?.amendments?.notice ? h('p.notice', h('b', status.amendments.notice), ` ${(status.amendments.changes ?? []).join(' ')} Withdrawals that are saved before then keep today's terms.`) : false,
-    (status?.issuerNotices ?? status?.issuer_notices ?? []).map(text => h('p.notice', sentence(text))), // The wallet and the explorer spell it differently.
+    (status?.issuerNotices ?? status?.issuer_notices ?? []).map(text => h('p.notice', text)), // The wallet and the explorer spell it differently.
     status?.trial && h('p.notice', 'This chain is a trial. Use it only for play money.'));
 }
