@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -33,6 +34,10 @@ const (
 	mostBacklog  = 15 * time.Second
 	leastBacklog = 1 << 16
 )
+
+func (c Config) mixes() bool {
+	return slices.ContainsFunc(c.Phases, func(p Phase) bool { return p.MovesPerS > 0 })
+}
 
 func (c Config) mixed() Mix { return cmp.Or(c.Mix, ordinaryMix) }
 

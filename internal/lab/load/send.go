@@ -22,7 +22,7 @@ import (
 // GCPercent suits a process that sends thousands of requests a second. They would leave late while the collector ran.
 // The mix needs no goroutine for each, and runs for long beside a large heap, so it gets less.
 func (c Config) GCPercent() int {
-	if !c.Crowded() && slices.ContainsFunc(c.Phases, func(p Phase) bool { return p.MovesPerS > 0 }) {
+	if !c.Crowded() && c.mixes() {
 		return 150
 	}
 	return 400
@@ -84,6 +84,9 @@ func New(p Plan, g *genesis.Genesis) (*Load, error) {
 	l := &Load{
 		seed: p.Seed, tip: p.Tip, chain: g.ID(), blockTime: time.Duration(g.Constants.BlockTime),
 		director: newDirector(newAuthor(p, g)), faults: make(chan struct{}, 1), clock: new(pace.Clock),
+	}
+	if p.mixes() {
+		nonces() // Otherwise the first moves would wait for them.
 	}
 	var start Progress
 	for _, t := range l.tallies() {
