@@ -66,6 +66,7 @@ A record of 1.83 million moves and 3 million accounts took 230 s of processor ti
 | the guard | its author. It was then read against the page, rule by rule | 6 seeds, with calls large enough to empty the bucket | 5 |
 | appendices | its author, and likewise | its author's test | 6 |
 
+With no honest validator, a `wrong_asset` lie won, and the checker reported `false_claim`.
 No difference was found between a page, a model and the ledger. Reading found one stale sentence, on the bucket from which an open message draws.
 The first random test of assets agreed too easily: deposits and top-ups kept every escrow full, and only 4 blocks of 1,800 paid one asset and owed another. Its counts showed that, and it now keeps them short.
 
@@ -75,3 +76,5 @@ The first random test of assets agreed too easily: deposits and top-ups kept eve
 - `assets` at idle priority had seven changes of leader, and at last a ledger that stood still. It paid in 401 assets and broke no rule of the checker's, but says nothing about waits.
 - `kestrel attack` ignored `--epoch` on a continuous chain, and took whichever epoch was open once it had caught up (bug 3720). A test that raced it hung in half of its runs, and has since passed six of six.
 - In the first full `sustained-holdout` the drill's process held 12 GB, since it keeps ten epochs' histories and let its heap grow fivefold. With the mix it now lets it grow by 150%.
+- The small scenarios were first put in CI as drills by ticks. With two on one shared core, the mix sent nothing for two minutes. The first guess was a storm of connections, and a limit on calls changed nothing.
+  A dump showed the first move still making the table of nonces, which is now made before the run. Both drills then broke `deadline` in seconds, since a drill excuses no starvation that it causes itself. So CI plays them on the simulated clock.

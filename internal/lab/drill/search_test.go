@@ -196,7 +196,7 @@ func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*wo
 		t.Error(err)
 	}
 	if verdict != nil {
-		report := Report{began: w.clock.Began(), LieSigners: mostSigners(w.attack.Report())}
+		report := Report{began: w.clock.Began(), LieSigners: mostSigners(w.attack.Report()), Sustained: w.load.Progress().Sustained}
 		must(t, report.conclude(verdict, nil, plan.Expect))
 		for _, v := range report.Violations {
 			t.Error(v)

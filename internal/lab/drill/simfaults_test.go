@@ -72,12 +72,13 @@ func spoilLinks(w *world, n *simNode, random *rand.Rand) func() {
 var (
 	kill        = simFault{"kill", scenario.Kill, false, restart(false, nil)}
 	lossOfPower = simFault{"loss of power", scenario.Kill, false, restart(true, nil)}
+	wipe        = simFault{"wipe", scenario.Wipe, true, restart(false, func(n *simNode, _ *rand.Rand) { n.wipe() })}
 )
 
 var simFaults = []simFault{
 	kill,
 	lossOfPower,
-	{"wipe", scenario.Wipe, true, restart(false, func(n *simNode, _ *rand.Rand) { n.wipe() })},
+	wipe,
 	{"old disk", scenario.Stale, true, restart(false, rollBack)},
 	{"damaged file", scenario.Corrupt, true, restart(true, damageAFile)},
 	{"pause", scenario.Pause, false, pause},
