@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -46,8 +47,24 @@ func (c *debtsCmd) Run(ctx context.Context) error {
 		return nil
 	case debts.Count == 0:
 		fmt.Printf("The escrow has no debts at block %d.\n", debts.Height)
-		return nil
+	default:
+		printCreditors(debts)
 	}
+	return printOtherDebts(ctx, ledger, asset.ID)
+}
+
+// printOtherDebts names the other assets that are short, since the alert that sends an operator here does not say which is.
+func printOtherDebts(ctx context.Context, ledger *client.Client, shown chain.AssetID) error {
+	listed, err := ledger.Assets(ctx)
+	for _, a := range listed.GetAssets() {
+		if d := a.Denomination.Chain(); d.ID != shown && a.Debts > 0 {
+			fmt.Printf("The escrow of %s has debts of %s; kestrel debts --asset %[1]s lists them.\n", d.Name(), d.Format(a.Debts))
+		}
+	}
+	return err
+}
+
+func printCreditors(debts *api.DebtsResponse) {
 	fmt.Printf("At block %d the escrow owes %s in %s, and lacks %s of that.\n",
 		debts.Height, debts.SumValue(), phrase.Count(int(debts.Count), "debt"), debts.LackingValue())
 	for _, creditor := range debts.Creditors {
@@ -56,5 +73,4 @@ func (c *debtsCmd) Run(ctx context.Context) error {
 	if debts.More {
 		fmt.Println("Others are owed less.")
 	}
-	return nil
 }

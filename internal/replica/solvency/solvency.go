@@ -40,10 +40,12 @@ type finding struct {
 }
 
 // Lacking is what the escrow lacks to cover the balances that a raw guest has left to the built-in one. It is 0 on any other chain.
-// It is not known until a state from after the raw guest has been recorded and read. The caller holds the ledger's lock.
+// It is not known until a state from after the raw guest has been recorded and read, and never after an unknown kernel. The caller holds the ledger's lock.
 func (a *Auditor) Lacking(l *ledger.Ledger) (cents uint64, known bool) {
 	since := takenOver(l)
 	switch f := a.last.Load(); {
+	case ranUnknownKernel(l):
+		return 0, false
 	case since == 0:
 		return 0, true
 	case f == nil || f.since != since:
@@ -64,6 +66,19 @@ func takenOver(l *ledger.Ledger) (since uint64) {
 		}
 	}
 	return since
+}
+
+// ranUnknownKernel reports whether the chain has had a kernel that no release vouches for. Every later one honours what that has made,
+// in any asset and in applications' holdings too. Only a watcher reads those, so a replica cannot say that the escrows cover them.
+func ranUnknownKernel(l *ledger.Ledger) bool {
+	for epoch := l.OpenEpoch(); l.TermsOf(epoch).Constants.Kernel(); {
+		since := l.EnactmentOf(epoch).Since
+		if known := guest.IsKernel(l.TermsOf(epoch).Guest); !known || since == 0 {
+			return !known
+		}
+		epoch = since - 1
+	}
+	return false
 }
 
 // Run follows the blocks until ctx ends.
