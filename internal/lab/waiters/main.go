@@ -31,6 +31,7 @@ var (
 	dir      = flag.String("dir", "out/waiters", "where to found the chain; it must not exist")
 	port     = flag.Int("port", 30401, "the first replica's port")
 	wallets  = flag.Int("wallets", 10_000, "how many wait")
+	among    = flag.Int("among", 5, "at how many of the replicas they wait")
 	arrival  = flag.Duration("arrival", 2*time.Minute, "how long they have to begin waiting")
 	stay     = flag.Duration("stay", 10*time.Second, "for how long they all wait")
 	patience = flag.Duration("patience", time.Minute, "how long they then have to hear of their payouts")
@@ -61,6 +62,9 @@ func main() {
 func measure(ctx context.Context) error {
 	if !slices.Contains([]string{"", "kill", "freeze"}, *fault) {
 		return errors.New("-fault is kill or freeze")
+	}
+	if *among < 1 || *among > len(addrs()) || *wallets < 1 {
+		return errors.New("-among is from 1 to 5, and -wallets is at least 1")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -171,7 +171,7 @@ func beCrowd(ctx context.Context) error {
 
 func (w *wallet) await(ctx context.Context, ca client.Option, begun func()) error {
 	own, arrived := chain.KeyOf(load.Secret(1, w.User)).String(), new(atomic.Int64)
-	c, err := client.Dial(addrs(), ca, from(w.User, arrived))
+	c, err := client.Dial(addrs()[:*among], ca, from(w.User, arrived))
 	if err != nil {
 		return err
 	}
