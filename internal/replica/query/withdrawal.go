@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -103,84 +102,85 @@ func (q *Service) describeWithdrawal(now forecast.View, w archive.Move) (*api.Wi
 	return q.describeIn(c, w)
 }
 
-// circumstances are what the withdrawals that one block saved on one page have in common, as of some block. They are never changed.
+// circumstances are what the withdrawals of one asset that one block saved on one page have in common, as of some block. They are never changed.
 type circumstances struct {
-	now   *forecast.View
-	epoch ledger.Epoch
-	page  archive.PaidPage
-	// times has those of the blocks that saved them, closed and confirmed their epoch, and paid their page.
-	times map[uint64]time.Time
+	now     *forecast.View
+	page    archive.PaidPage
+	outlook forecast.Outlook // It is zero once the page is paid.
+
+	saved, closed, confirmed, pagePaid, expected, latest *api.Moment
 }
 
-func (q *Service) readCircumstances(now *forecast.View, w archive.Move) (c *circumstances, err error) {
-	c = &circumstances{now: now, times: map[uint64]time.Time{}}
-	if c.page, err = q.Applied.Archive.PageOf(w, now.Head.Height); err != nil {
-		return nil, err
-	}
-	if c.epoch, err = q.epochAsOf(*now, w.Epoch); err != nil {
-		return nil, err
-	}
-	for _, height := range []uint64{w.Height, c.epoch.ClosedAt, c.epoch.ConfirmedAt, c.page.Height} {
-		if height == 0 || height >= now.Head.Height {
-			continue
-		}
-		if c.times[height], err = q.timeOf(c, height); err != nil {
-			return nil, err
-		}
-	}
-	return c, nil
-}
-
-func (q *Service) timeOf(c *circumstances, height uint64) (time.Time, error) {
-	if at, known := c.times[height]; known {
-		return at, nil
-	}
-	return q.Applied.Archive.Time(height)
-}
-
-// describeIn describes a withdrawal in its circumstances. It reads the disk only for a debt.
-func (q *Service) describeIn(c *circumstances, w archive.Move) (*api.Withdrawal, error) {
-	now, e := c.now, &c.epoch
-	settled, err := q.Applied.Archive.SettlementOn(c.page, w, now.Head.Height)
+func (q *Service) readCircumstances(now *forecast.View, w archive.Move) (*circumstances, error) {
+	page, err := q.Applied.Archive.PageOf(w, now.Head.Height)
 	if err != nil {
 		return nil, err
 	}
-	var o forecast.Outlook
-	var paid, owed *api.Payout
+	e, err := q.epochAsOf(*now, w.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	moment := func(height uint64) (m *api.Moment) {
+		if err == nil {
+			m, err = q.momentOf(now, height)
+		}
+		return m
+	}
+	c := &circumstances{now: now, page: page, saved: moment(w.Height), closed: moment(e.ClosedAt), confirmed: moment(e.ConfirmedAt), pagePaid: moment(page.Height)}
+	if page.Height == 0 {
+		c.outlook = now.In(w.Sum.Asset).Outlook(e, w.Height, w.Page())
+		c.expected, c.latest = moment(c.outlook.Expected), moment(c.outlook.Latest)
+	}
+	return c, err
+}
+
+// owed keeps the forecast's copies off the stack of describeIn.
+//
+//go:noinline
+func (c *circumstances) owed(owed, due *api.Payout) forecast.Outlook { return c.now.Owed(owed, due) }
+
+// momentOf is nil for a height of 0, and an estimate for a block to come.
+func (q *Service) momentOf(now *forecast.View, height uint64) (*api.Moment, error) {
+	if height == 0 || height >= now.Head.Height {
+		return now.Estimate(height), nil
+	}
+	at, err := q.Applied.Archive.Time(height)
+	return &api.Moment{Height: height, Time: timestamppb.New(at)}, err
+}
+
+// describeIn describes a withdrawal in its circumstances. It reads the disk only for a debt.
+// It copies no forecast, which would grow the stack of each held call by kilobytes.
+func (q *Service) describeIn(c *circumstances, w archive.Move) (*api.Withdrawal, error) {
+	settled, err := q.Applied.Archive.SettlementOn(c.page, w, c.now.Head.Height)
+	if err != nil {
+		return nil, err
+	}
+	described := &api.Withdrawal{
+		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(),
+		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
+		Message: &api.MessageID{Chain: q.Chain.String(), Epoch: w.Epoch, Number: w.Message},
+		Saved:   c.saved, Closed: c.closed, Confirmed: c.confirmed, Expected: c.expected, Latest: c.latest,
+	}
 	if settled.Status == abi.Accepted {
-		paid = q.payoutTo(settled.Payee, settled.Amount)
+		described.Payout = q.payoutTo(settled.Payee, settled.Amount)
 	}
 	amount := q.amountOf(w.Sum)
 	due := api.NewPayout(w.To, amount)
 	if w.Sale != (archive.Sale{}) {
 		due.To = q.keyAt(w.Sale.Buyer).String()
 	}
+	o := c.outlook
 	switch {
 	case settled.Status == chain.Owed:
-		owed, settled.Height = q.payoutTo(settled.Payee, settled.Amount), 0
-		o = now.Owed(owed, due)
+		described.Owed = q.payoutTo(settled.Payee, settled.Amount)
+		o = c.owed(described.Owed, due)
 	case settled.Height > 0:
-		o = forecast.Settled(settled.Status, paid, due)
-	default:
-		o = now.In(w.Sum.Asset).Outlook(*e, w.Height, w.Page())
-	}
-	moment := func(height uint64) *api.Moment {
-		m := now.Estimate(height)
-		if m != nil && height < now.Head.Height && err == nil {
-			var at time.Time
-			at, err = q.timeOf(c, height)
-			m.Time = timestamppb.New(at)
+		o, described.Settled = forecast.Settled(settled.Status, described.Payout, due), c.pagePaid
+		if settled.Height != c.page.Height {
+			described.Settled, err = q.momentOf(c.now, settled.Height)
 		}
-		return m
 	}
-	described := &api.Withdrawal{
-		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(),
-		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
-		Stage: o.Stage, Rejection: o.Rejection, Why: o.Why, Overdue: o.Overdue, Delayed: o.Delayed(), Payout: paid, Owed: owed,
-		Message: &api.MessageID{Chain: q.Chain.String(), Epoch: w.Epoch, Number: w.Message},
-		Saved:   moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
-		Expected: moment(o.Expected), Latest: moment(o.Latest),
-	}
+	described.Stage, described.Rejection, described.Why, described.Overdue, described.Delayed = o.Stage, o.Rejection, o.Why, o.Overdue, o.Delayed()
 	if described.SetValue(amount); w.Sale != (archive.Sale{}) {
 		described.Sale = api.NewSale(due.To, amount.Asset, w.Sale.Price, w.Sale.Arrived)
 		described.Why = whyBought(described.Sale.ArrivedValue(), o)

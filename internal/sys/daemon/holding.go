@@ -3,9 +3,12 @@ package daemon
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A wallet may wait ten minutes for its payout, and tens of thousands may do so at once. Their calls are held in a
@@ -17,6 +20,8 @@ const (
 	maxHeld = 16384
 	// longHeld outlasts a window. After it, a held call may be put out for another.
 	longHeld = 15 * time.Minute
+	// leastLinger is longer than it takes to give all the held calls their last message.
+	leastLinger = time.Second
 )
 
 var errNoneHeld = connect.NewError(connect.CodeResourceExhausted, errors.New("this server holds as many waiting calls as it can; ask another, or poll"))
@@ -41,6 +46,13 @@ func Last(ctx context.Context) {
 	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
 		c.corked = true
 	}
+}
+
+// linger puts off the closing of a held call's connection, which costs more than its last message. A block ends
+// thousands of calls at once, and the last of them should not wait for its message while the first are closed.
+func linger(ctx context.Context) error {
+	wait.For(ctx, leastLinger+rand.N(2*leastLinger))
+	return ctx.Err()
 }
 
 // holdCall reports whether a caller is now held.

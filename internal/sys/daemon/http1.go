@@ -57,6 +57,9 @@ func (c *connection) serve(ctx context.Context, config *tls.Config, handler http
 		}
 		last, c.requestBytes, c.corked = r.Close, 0, false
 	}
+	if c.held {
+		_ = Aside(ctx, func() error { return linger(ctx) }) // If the caller is out, what follows fails too.
+	}
 	// A reset could overtake the answer, so the peer gets to close first.
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 		_ = c.SetReadDeadline(time.Now().Add(patience))
