@@ -32,10 +32,9 @@ import (
 
 const (
 	// perCrowd keeps a process of wallets within a limit of 20,000 open files, with three connections for each.
-	perCrowd   = 6250
-	crowdBytes = 1200 << 20
+	perCrowd = 6250
 	// atOnce bounds a crowd's wallets that are connecting. More would starve each other, and take that for the replicas' silence.
-	atOnce = 4
+	atOnce = 2
 )
 
 // wallet is what one is to wait for, and then what it heard.
@@ -118,7 +117,7 @@ func startCrowds(ctx context.Context, all []wallet) (heard func(time.Duration) (
 // runCrowd runs some wallets in a process of their own, which prints a null once they all wait, and then what they heard.
 func runCrowd(ctx context.Context, part []wallet, begun func()) error {
 	defer begun()
-	argv := append(slices.Clone(os.Args), "-crowd")
+	argv := slices.Concat([]string{"nice"}, os.Args, []string{"-crowd"}) // Real wallets take no core from a replica.
 	if *cores != "" {
 		argv = append([]string{"taskset", "-c", *cores}, argv...)
 	}
@@ -148,8 +147,6 @@ func beCrowd(ctx context.Context) error {
 	if err := errors.Join(err, json.NewDecoder(os.Stdin).Decode(&all)); err != nil {
 		return err
 	}
-	debug.SetGCPercent(-1) // Real wallets do not all stop for one collector.
-	debug.SetMemoryLimit(crowdBytes)
 	var waiting sync.WaitGroup
 	connecting := make(chan struct{}, atOnce)
 	for i := range all {
@@ -163,6 +160,7 @@ func beCrowd(ctx context.Context) error {
 		})
 	}
 	runtime.GC()
+	debug.SetGCPercent(400) // Real wallets do not all stop for one collector.
 	fmt.Println("null")
 	waiting.Wait()
 	wait.For(ctx, 2*time.Second) // The other crowds may still need the cores.

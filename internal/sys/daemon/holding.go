@@ -12,8 +12,10 @@ import (
 )
 
 // A wallet may wait ten minutes for its payout, and tens of thousands may do so at once. Their calls are held in a
-// parking of their own, so that they take neither the places nor the spaces of those who send moves. A held call
-// gives way to every other caller, for turns and for file descriptors. See journal/held-calls.md.
+// parking of their own, so that they take neither the places nor the spaces of those who send moves. A held call gives up its
+// file descriptor to any other caller. It queues for turns with the heavy callers, so that a crowd which wakes delays no light one.
+// Among those it goes by its host's cost like any other: if it went last, a busy port would send no heartbeats, and every wallet
+// would connect again. See journal/held-calls.md.
 
 const (
 	// maxHeld bounds the held calls. They take spaces as parked callers do.

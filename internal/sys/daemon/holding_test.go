@@ -69,19 +69,41 @@ func holding(t *testing.T, calls int) (r *rehearsal, held []*caller) {
 	return r, held
 }
 
-func TestUsersGoBeforeACrowdOfHeldCallsThatWake(t *testing.T) {
+func TestAUserGoesBeforeACrowdOfHeldCallsThatWake(t *testing.T) {
 	r, held := holding(t, 1000)
 	for _, c := range held {
 		r.askAgain(c)
 	}
-	light, heavy := r.come(2001), r.come(2002)
-	heavy.host.charge(r.now, lightCost)
-	for ahead, served := 0, 0; served < 2; {
-		if c := r.play(usage{time: 30 * time.Microsecond}, aside); c == light || c == heavy {
-			served++
-		} else if ahead++; ahead > 1 { // One had its turn before the users came.
-			t.Fatal("held calls go before a user")
+	user := r.come(2001)
+	r.play(usage{time: 30 * time.Microsecond}, aside) // This one had its turn before the user came.
+	if r.play(usage{}, aside) != user {
+		t.Fatal("held calls go before a user")
+	}
+}
+
+func TestAPortThatNewcomersKeepBusyStillSendsItsHeartbeats(t *testing.T) {
+	r, held := holding(t, 1000)
+	r.now += time.Minute
+	for host := range 6 {
+		if c := r.come(2000 + host); host%2 == 0 {
+			c.host.charge(r.now, lightCost)
 		}
+	}
+	for _, c := range held {
+		r.askAgain(c)
+	}
+	for began, beats := r.now, 0; beats < len(held); {
+		if r.now-began > time.Second {
+			t.Fatalf("after a second, %d calls have had a turn", beats)
+		}
+		if r.isHeld(r.granted[0]) {
+			r.play(usage{time: 30 * time.Microsecond}, aside)
+			beats++
+			continue
+		}
+		c := r.play(usage{time: turnLength}, aside)
+		c.host.setCost(r.now, map[bool]time.Duration{false: entryCost, true: lightCost + entryCost}[c.heavy]) // It stands for the next newcomer.
+		r.askAgain(c)
 	}
 }
 
