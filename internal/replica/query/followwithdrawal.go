@@ -69,7 +69,7 @@ func (call *heldCall) find(ctx context.Context, request *api.FollowWithdrawalReq
 
 // follow sends news and heartbeats until the withdrawal is settled.
 func (call *heldCall) follow(ctx context.Context) (err error) {
-	beat := time.NewTicker(api.WithdrawalHeartbeat)
+	beat := time.NewTimer(untilHeartbeat())
 	defer beat.Stop()
 	for err == nil && !call.last.Stage.Final() {
 		var next func(context.Context) error
@@ -79,6 +79,7 @@ func (call *heldCall) follow(ctx context.Context) (err error) {
 				next = call.takeNews
 			case <-beat.C:
 				next = call.heartbeat
+				beat.Reset(untilHeartbeat())
 			case <-ctx.Done():
 			}
 			return ctx.Err()
@@ -88,6 +89,12 @@ func (call *heldCall) follow(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// untilHeartbeat has the calls beat in batches, since waking an idle process costs more than a heartbeat does.
+func untilHeartbeat() time.Duration {
+	const batchesApart = 100 * time.Millisecond
+	return time.Until(time.Now().Add(api.WithdrawalHeartbeat).Truncate(batchesApart))
 }
 
 func (call *heldCall) takeNews(ctx context.Context) error {
