@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/guest/appbuild"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // example is a program of examples/, which runs in a terminal's directory and logs to the file "log" there.
@@ -25,7 +26,10 @@ func startExample(t *testing.T, name string, flags ...string) *example {
 	needs.Time(t)
 	program := filepath.Join(t.TempDir(), name)
 	buildIn(t, ".", "go build -o "+program+" "+module+"examples/"+name)
-	term := startWithAssets(t)
+	term := startChainWith(t, func(p *setup.Plan) {
+		withAssets(t)(p)
+		p.Constants.UnbondBlocks = 10
+	})
 	return &example{term, program, append(flags, "-chain", term.run("kestrel status --json | jq -r .chain"))}
 }
 
@@ -110,6 +114,18 @@ func TestTheExampleIssuerMintsAndBurnsOnceHoweverItIsKilled(t *testing.T) {
 	s.runUntil("jq -e '.Minted | length == 6' books.json")
 	restore()
 	s.runUntil("grep 'a person must compare' log")
+}
+
+func TestTheExampleIssuerMintsNoLockAgainUnderANewKey(t *testing.T) { // bug 3762
+	s := startExample(t, "issuer", "-asset", "ETH")
+	heir, ann := s.newKey("heir"), s.newKey("ann")
+	s.run(`cp $KESTREL_KEY issuer.key; echo '{"a": {"To": "` + ann + `", "Wei": 1000000000000000000}}' > locks.json`)
+	s.runUntil("jq -e '.Minted | length == 1' books.json")
+	s.run(fmt.Sprintf(`kestrel pay %s 50; kestrel pay %[1]s 1 --asset ETH; cp heir.key issuer.key
+		kestrel asset propose h.json --change ETH --issuer %[1]s; kestrel asset sign h.json --key authority.key; kestrel asset announce h.json
+		until [[ $(kestrel asset show ETH --json | jq .minting) == true ]]; do sleep 0.1; done`, heir))
+	s.runUntil("{ grep 'first issuer' log || jq -e '.Minted | length == 2' books.json; }")
+	s.run("kestrel balance "+ann+" --asset ETH", "Ledger   1.00000000 ETH")
 }
 
 func TestTheExamplePoolTradesTwoAssetsAndGivesAllBack(t *testing.T) {

@@ -107,6 +107,9 @@ func (s *issuer) open(ctx context.Context, id chain.ID, name string) error {
 	if id == (chain.ID{}) || s.Chain != id || s.Asset != asset || asset.IsDollars() || listed.Issuer != s.key.String() {
 		return errors.New("give -chain, -asset and its issuer's -key; they must stay what these books were begun with")
 	}
+	if listed.FirstIssuer != listed.Issuer { // A reference belongs to one key, and so does a feed.
+		return errors.New("this key is not the asset's first issuer, so it cannot tell which locks were minted before it, and would mint them again")
+	}
 	if purse, err := s.ledger.Purse(ctx, s.key, asset.ID); err != nil || purse.Account == nil {
 		return cmp.Or(err, errors.New("the issuer has no account in the asset, and so no feed of its mints; mint it one unit, and burn that"))
 	}
