@@ -18,7 +18,7 @@ Figures marked "counted" add up the phases of that timeline. They were not run.
 | Commit at once, and follow with a short settling block at the last vote. | 2.1 s, counted. It would be 1.8 s with the end first. | No. It pays for two commits and for the head's trip in turn. And every constant that counts blocks, from a move's lifetime to a notice, would run twice as fast. |
 | Stream messages to the validators as the leader admits them. | no better than an offer | No. Bids order a block, so no prefix is final before the cut. It would save only the execution, and most of a validator's 40 ms is hashing the end. |
 | Offer the block, and vote after the history. | 1.9 s, counted | No. The slowest seat would miss every offer. |
-| **Vote as soon as the end is known.** | no gain by itself, since the next block is far off | Built. It is what makes an offer succeed, and it gains half a second at 10,000 a second. |
+| **Vote as soon as the end is known.** | no gain by itself, since the next block is far off | Built. It is what makes an offer succeed, and it gains 0.3 s at 10,000 a second. |
 | **Offer the block, and settle it in an appendix.** | **1.2 to 1.3 s, measured** | Built. |
 | Offer large blocks too. | | No. At 10,000 a second, 200 copies take the leader's link for a quarter of a second. With the build, the slowest seat and the commit, saving would pass 3 s. |
 | Let an epoch close while one is pending. | | No; see below. |
@@ -71,6 +71,12 @@ At 1,000 a second with steps, the phases were these, in ms after the cut in the 
 | the leader holds the last vote | 564 | 200 |
 | the paying block is committed | 2,120 | 314 |
 
+With a window of 30 blocks, 65 of the 200 seats broke together. That cost 64 s once. At 1,000 a second the waits were then 1.25 s and 2.21 s, and the longest was 2.72 s when the leader was killed.
+The whole of `broken-seats` was tried once and this short one once more, on three crowded cores. The drill's own process starved in both, so they show nothing.
+
+With one real validator on two cores and no stand-ins, at 10,000 a second, the end came 0.1 s after the messages and the history 0.5 s after them. Without previews the history came 0.35 to 0.43 s after them, in three epochs.
+So a vote gains about 0.3 s, and the claim loses 0.1 s. The waits were still 5.2 s and 6.2 s, since one seat is asked for only 64 early pages of the 160.
+
 Saving takes about 0.22 s longer. Its p99 was 2.63 s over a whole run with a seat that was too slow for the offers.
 
 ## What went wrong on the way
@@ -78,6 +84,7 @@ Saving takes about 0.22 s longer. Its p99 was 2.63 s over a whole run with a sea
 - **An appendix had no fields,** so all had one id, and the checker reported it as applied twice. It now has its block's height.
 - **Validators would have asked every replica about every old epoch.** Each keeps a note of its last claims, and drops the older ones when a head names the newest as pending. No head names these epochs so. Reading found that.
 - **A stand-in seat passed an offer, and then signed the same epoch,** because its spell ended during the leader's wait. It broke 17 s after the others in `broken-seats-small`, and cost a second window. Its conduct now goes by the time of the offer.
+- **Early pages were shared out once, when the last vote came.** A seat now votes before it has the history that earns it a turn, so the first might have been the only prover. The leader now goes on asking until each share has its provers.
 - **I expected a slow seat to cost exactly one block.** A seat that needs 1.2 s from the commit costs two, in the two blocks for which the leader waits in vain. `at-once` says so.
 
 ## What was checked

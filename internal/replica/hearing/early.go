@@ -32,6 +32,7 @@ type earlyPages struct {
 	proved map[uint32]chain.PayPage
 	// provedSince is the earliest round in which a seat must have proved a page, to be asked now.
 	provedSince int
+	asked       int // So many seats have been given a share.
 }
 
 // agreedEnd returns the end of the oldest pending epoch, if the call and the pool show that every elector has voted for it.
@@ -60,8 +61,8 @@ func (h *Hearer) agreedEnd() (end chain.StateRoot, agreed bool) {
 	return end, agreed
 }
 
-// askEarly shares the pages among some seats' turns. A vote may come through a peer before its seat's backing is here,
-// so later in the call it also asks any seat that has proved a page more recently than all those that it has asked.
+// askEarly shares the pages among some seats' turns. A seat votes before it has the history that earns it a turn, so it goes on
+// until each share has its provers. After that it also asks any seat that has proved a page more recently than all those that it has asked.
 func (h *Hearer) askEarly(seats []*Seat) {
 	l, votes := h.lead, h.call.Votes
 	if l == nil || votes == nil || len(votes.NextPages) == 0 || h.call.Term != l.next.Term {
@@ -78,18 +79,22 @@ func (h *Hearer) askEarly(seats []*Seat) {
 	if len(e.proved) == len(votes.NextPages) {
 		return
 	}
+	shares := slices.Collect(slices.Chunk(votes.NextPages, earlyShare))
+	wanted, since := earlyProvers*len(shares)-e.asked, 0
+	if wanted <= 0 {
+		wanted, since = earlyProvers*len(shares), e.provedSince
+	}
 	provers := slices.DeleteFunc(slices.Clone(seats), func(s *Seat) bool {
-		return s.turn.round != h.round.number || s.turn.early != nil || s.provedIn < e.provedSince || !slices.ContainsFunc(s.lines, e.votedOn)
+		return s.turn.round != h.round.number || s.turn.early != nil || s.provedIn < since || !slices.ContainsFunc(s.lines, e.votedOn)
 	})
 	if len(provers) == 0 {
 		return
 	}
 	h.Random.Shuffle(len(provers), func(i, j int) { provers[i], provers[j] = provers[j], provers[i] })
 	slices.SortStableFunc(provers, func(a, b *Seat) int { return cmp.Compare(b.provedIn, a.provedIn) })
-	e.provedSince = provers[0].provedIn + 1
-	shares := slices.Collect(slices.Chunk(votes.NextPages, earlyShare))
-	for i, s := range provers[:min(len(provers), earlyProvers*len(shares))] {
-		s.turn.early = shares[i%len(shares)]
+	e.provedSince = max(e.provedSince, provers[0].provedIn+1)
+	for _, s := range provers[:min(len(provers), wanted)] {
+		s.turn.early, e.asked = shares[e.asked%len(shares)], e.asked+1
 	}
 }
 

@@ -147,3 +147,17 @@ func FuzzOffers(f *testing.F) {
 		}
 	})
 }
+
+// Every vote may be in before the first seat has a history, and so a turn. That seat has only one share of the pages.
+func TestEarlyPagesAreAlsoAskedOfSeatsWhoseHistoriesComeLater(t *testing.T) {
+	list := votingList()
+	list.Votes.NextPages, list.Seats[1].Playing = chain.PagesOf(128*2*earlyShare, 0), chain.KeyOf(playing)
+	b := leading(t, list)
+	b.ask(b.connectSigned(votingFor(2)))
+	late := b.connect(list.Seats[1].Owner, truth)
+	late.seat.Playing = chain.KeyOf(playing)
+	b.must(late.Back(votingFor(2)))
+	if b.ask(late); len(late.seat.turn.early) == 0 || late.seat.turn.early[0] != earlyShare {
+		t.Errorf("the second seat's share is %v", late.seat.turn.early)
+	}
+}
