@@ -41,8 +41,12 @@ func (m *model) unrecorded(through uint64) (sum burden) {
 	return sum
 }
 
-// load is what the guard counts: the open epoch, and unless that drains, the unrecorded ones before it.
+// load is what the guard counts: the open epoch, and the unrecorded ones before it. In a drain only edition 5 counts those, and not their steps.
 func (m *model) load() burden {
+	if m.rolls() && m.terms.drained(m.open.epoch) {
+		old := m.unrecorded(m.open.epoch - 1) // Each epoch has either a weight or bytes.
+		return m.open.plus(burden{weight: old.weight + 8*old.bytes})
+	}
 	if m.RecordEpochs == 0 || m.terms.drained(m.open.epoch) {
 		return m.open.burden
 	}

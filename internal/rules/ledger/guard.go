@@ -20,6 +20,15 @@ func (l *Ledger) weigh(m chain.Message) {
 	l.weightDrawn = min(l.weightDrawn+weight, chain.BurstWeight)
 }
 
+// backlogOfDrain is what counts of the old terms' epochs while the open one drains. That closes only once they are recorded,
+// but a validator that was wiped just before must fetch them all first. Their steps are of other terms, and are left out.
+func (l *Ledger) backlogOfDrain(old load) load {
+	if !l.Played().Rolling() { // Their edition has counted bytes.
+		return load{weight: 8 * old.bytes}
+	}
+	return load{weight: old.weight}
+}
+
 // refillGuard ends a block, after any record or close. The bucket lacks nothing for what is recorded, so quick records allow a higher rate.
 func (l *Ledger) refillGuard() {
 	used := l.unrecorded().weight

@@ -146,10 +146,15 @@ func (l *Ledger) loadOf(first, last uint64) (sum load) {
 	return sum
 }
 
-// sumBacklog follows any close or record. An epoch that drains is played from the state just before it, so it has no backlog.
+// sumBacklog follows any close or record. Below edition 5 an epoch that drains has no backlog.
 func (l *Ledger) sumBacklog() {
-	if l.backlog = (load{}); !l.drains() {
-		l.backlog = l.loadOf(l.RecordedEpoch()+1, l.OpenEpoch()-1)
+	switch all := l.loadOf(l.RecordedEpoch()+1, l.OpenEpoch()-1); {
+	case !l.drains():
+		l.backlog = all
+	case l.constants.Rolling():
+		l.backlog = l.backlogOfDrain(all)
+	default:
+		l.backlog = load{}
 	}
 }
 
