@@ -94,6 +94,18 @@ func (c Constants) pipelineBounds(b Bounds) (p PipelineBounds) {
 	return p
 }
 
+// BoundHasRoomAfterIdle reports whether RequestBound still holds if so many blocks are no ticks, from a close that finds nothing pending.
+//
+// Only a withdrawal that is saved by the last of those blocks waits for them. Few epochs lie between that close and its own, and claims are made oldest
+// first. So it leaves most of CatchUpTicks unused.
+func (c Constants) BoundHasRoomAfterIdle(blocks uint64) bool {
+	if !c.Pipelined() {
+		return false
+	}
+	epochs := 2 + blocks/c.PipelineTicks
+	return blocks+c.TicksPerMove*epochs <= c.TicksPerMove*c.missedEpochs()
+}
+
 // missedEpochs is how many epochs of a pipelined chain can lack a true claim at once, within the budgets.
 func (c Constants) missedEpochs() uint64 {
 	return ceilDiv(c.CensorshipBudget+c.AbsenceBudget, c.PipelineTicks) + 1

@@ -32,7 +32,7 @@ Five replicas, a validator and a watcher ran in a network namespace of their own
 
 No run counted a jam. **The cost is those three ticks,** once after each idle time, and only if a seat is silent or late in those 6 s. A chain that always has something pending saves nothing.
 
-An hourly chain is left as it was. It is idle for most of each epoch, but would pay the 6 s in every game, and the limits of its scenarios were not measured again.
+Those blocks [lie within the promised wait](attacking-offers-and-the-guard.md#idle-probes-and-the-bound-bug-3781) at the default constants. A chain whose bound has no room for them keeps the full rate, and so does every hourly one.
 
 ## The watch
 

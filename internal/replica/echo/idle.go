@@ -14,6 +14,11 @@ const (
 	idleEvery = memory / (leastLosses * lossShare)
 	// idleAfter keeps the full rate on a chain that has work every few blocks.
 	idleAfter = 30 * time.Second
+	// wakesIn is how long the prober may be asleep at the idle rate.
+	wakesIn = 2 * idleEvery
+
+	// RampUp is how long rounds need every seat, once an idle replica has work again.
+	RampUp = wakesIn + memory
 )
 
 // idleness says whether the probes are at their idle rate, and when they last were.
@@ -36,7 +41,7 @@ func (p *Prober) NoteWork(now time.Time, busy bool) {
 	if idle == s.idle {
 		return
 	}
-	s.idle, s.fullAt = idle, now.Add(2*idleEvery) // The prober may be asleep for so long.
+	s.idle, s.fullAt = idle, now.Add(wakesIn)
 	for _, peer := range p.targets {
 		peer.mu.Lock()
 		peer.tally.idle = idle

@@ -103,7 +103,7 @@ func (t *Teller) viewOf(own ownView, head Head) seatport.View {
 		v.Settlement = head.Settlement
 	}
 	if !own.Serving {
-		v.OldestKept, v.Timeliness = 0, nil
+		v.OldestKept, v.Timeliness, v.MayIdle = 0, nil, false
 	}
 	return v
 }
@@ -120,6 +120,7 @@ func (t *Teller) readOwnView() ownView {
 		seatport.SumDeposits(&v.Settlement, l, t.Applied.Inboxes.Deposited)
 		v.Recorded.Start, v.Recorded.Inbox = l.RecordedInputs()
 		v.OldestKept, v.Timeliness = t.Applied.OldestKeptEpoch(l), seatport.TimelinessOf(l)
+		v.MayIdle = seatport.MayIdle(l.Constants())
 		seatport.Rule(t.Seats.Host, l, t.Applied.Era)
 		for _, seat := range l.Seats() {
 			v.Seats = append(v.Seats, seatwire.Seat{Owner: seat.Key, Playing: seat.Playing})
