@@ -57,6 +57,21 @@ An outline is a block without its users' entries. Most rules need no more. The m
 Every record goes this way, so the tests of small ones cover it. The index of moves has no pointers, and the banks are arrays. The calls now run beside the histories, and their end states must agree.
 
 A record of 1.83 million moves and 3 million accounts took 230 s of processor time and 1.7 GB. Signatures were 36%, and histories about 25%. The longest serial part was under 5%.
+A whole `sustained-holdout`, of 18.2 million moves, left a record of 4.6 GB. Checking it took 4.7 minutes on 12 shared cores, 30 minutes of processor time, and 8 GB. Nothing was measured at 36 million.
+
+## The scenario of assets
+
+It was played once on eight cores of its own, without its liar and its last 22 s, since the lie needs ten more minutes. It kept its limits, and paid 336,382 withdrawals in 401 assets, 56% of them in the block that saved them.
+
+| from request to payout, s | median | p99 |
+|---|---|---|
+| 1,000 withdrawals a second, and the first 8 s of the run on one asset | 1.8 | 4.2 |
+| that run, at 4,900 a second, with the leader killed | 3.1 | 4.4 |
+| the listing | 1.2 | 2.2 |
+| the wipe | 1.4 | 7.9 |
+| afterwards | 1.2 | 2.2 |
+
+No run with dollars alone was made beside it. Its limits are those of `broken-seats`.
 
 ## What it checks of the new rules
 
