@@ -56,7 +56,7 @@ At 16 listings a day, a stolen quorum needs a month to fill the list. An id is t
 Each asset's records on a page are paid or owed together, apart from the rest. The 1,024 debts that a block may pay are shared equally among the assets in debt, or one with 2^20 debts would hold another's for 1,024 blocks.
 An appendix had required that there be no debts. It now looks only at dollars, or a shortfall in any asset would have cost all the others a block.
 
-A watcher needs each escrow. Listing all 512 in every block would take 14 KB, even when idle. So a block lists those that it changed, and one more in turn, which is 37 bytes when idle. A new watcher may then wait 511 blocks for a quiet asset.
+A watcher needs each escrow. Listing all 512 in every block would take 14 KB, even when idle. So a block lists those that it changed, and one more in turn, which is 37 bytes when idle. A new watcher [asks the ledger](attacking-assets.md) for the rest.
 
 **Not met:** a shortfall in dollars still slows every asset, since validators hold their votes back and all assets share the epochs. Exempting epochs with other assets would let a thief add one euro to his theft.
 

@@ -1,8 +1,14 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -40,4 +46,22 @@ func TestNothingIsDepositedUnwatchedAfterAKernelThatMayHaveMadeMoney(t *testing.
 func TestDebtsInOneAssetAreNotHiddenByAskingForAnother(t *testing.T) { // bug 3761
 	term := startWithForger(t)
 	term.run("kestrel debts", "The escrow has no debts", "JPY has debts of 2,000,000 JPY; kestrel debts --asset JPY")
+}
+
+func TestAWatcherThatIsReadyKnowsTheEscrowOfEveryAsset(t *testing.T) { // bug 3763
+	term := startChainWith(t, func(p *setup.Plan) {
+		withAssets(t)(p)
+		for n := len(p.Assets); n < abi.MaxAssets-1; n++ {
+			p.Assets = append(p.Assets, chain.Listing{Symbol: fmt.Sprint("A", n)})
+		}
+		p.Capital = 100_000_00
+	})
+	provider := api.NewProviderClient(http.DefaultClient, client.URL(term.chain.Providers[0].API))
+	term.run(repairBy + "await kestrel withdraw 5 --fast")
+	book, err := provider.Book(term.ctx, &api.BookRequest{})
+	must(t, err)
+	unbought := slices.DeleteFunc(slices.Clone(book.Assets), func(b *api.AssetBook) bool { return b.Why == "" })
+	if len(book.Assets) != abi.MaxAssets-1 || len(unbought) > 0 {
+		t.Errorf("at block %d it offers %d assets, and does not buy %d, such as %v", book.Height, len(book.Assets), len(unbought), unbought[:min(len(unbought), 1)])
+	}
 }

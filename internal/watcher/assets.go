@@ -30,6 +30,23 @@ func (e *executor) noteBooks(books []chain.Books) {
 	}
 }
 
+// takeListed learns the books that no block has told of since the executor began. A block lists all that it changes,
+// so those are still as the ledger gave them, once the executor has reached the block of that answer.
+func (e *executor) takeListed() {
+	if e.listed == nil || e.height < e.listed.Height {
+		return
+	}
+	var quiet []chain.Books
+	for _, a := range e.listed.Assets {
+		number := chain.AssetNumber(a.Number)
+		if _, told := e.books[number]; !told {
+			quiet = append(quiet, chain.Books{Asset: number, Supply: a.Supply, Escrow: a.Escrow, Debts: a.Debts})
+		}
+	}
+	e.noteBooks(quiet)
+	e.listed = nil
+}
+
 // uncoveredAssets is how much more Kestrel owes of each other asset than its escrow holds, given all that it owes but for debts.
 func (k kestrel) uncoveredAssets(owed audit.Sums) (uncovered map[chain.AssetNumber]uint64) {
 	for asset, books := range k.books {

@@ -42,6 +42,8 @@ type executor struct {
 	alarm error
 	// onConfirmed, if it is set, is given each epoch that is confirmed with its true end.
 	onConfirmed func(epoch)
+	// listed is the ledger's word on every asset, until the executor has reached the block that it is of. See takeListed.
+	listed *api.AssetsResponse
 }
 
 // newExecutor starts after an epoch that is confirmed and paid, given any terms that were in force once the next had opened.
@@ -314,6 +316,7 @@ func (e *executor) reach(b *chain.Block) {
 	for _, owing := range e.epochs() {
 		owed = owed.Plus(owing.unpaid)
 	}
+	e.takeListed()
 	e.noteBooks(b.Outcome.Books)
 	e.owed, e.shortAssets = add(owed.Cents(), b.Outcome.Debts.Sum), e.uncoveredAssets(owed)
 }

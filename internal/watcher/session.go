@@ -101,7 +101,11 @@ func (p *process) start(ctx context.Context) (*session, *chain.Block, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("asking how the ledger stands: %w", err)
 	}
-	s.head = status.Height
+	if s.head = status.Height; status.Assets > 0 {
+		if s.executor.listed, err = p.ledger.Assets(ctx); err != nil {
+			return nil, nil, fmt.Errorf("asking for the assets' escrows: %w", err)
+		}
+	}
 	p.log.Info("caught up", "height", b.Height, "from_epoch", standing.RecordedEpoch(), "took", time.Since(began).Round(time.Millisecond))
 	return s, b, nil
 }
@@ -211,7 +215,7 @@ func (s *session) publish() {
 	v.doubt = cmp.Or(s.whyNotVouching(v), s.lossDoubt(v), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()),
 		k.anyUnconfirmed(epoch.depositAlarm), s.policy.Unapproved(s.genesis, k.open.terms, s.announcement))
 	v.unready = cmp.Or(s.alarm, s.auditProgress().doubt(s.from))
-	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.FundsAt == 0) {
+	if v.unready == nil && (!s.nearHead() || s.executor.listed != nil || s.buys() && s.book.FundsAt == 0) {
 		v.unready = errCatchingUp
 	}
 	s.view.Set(v)

@@ -1,0 +1,61 @@
+# Attacking assets as a user
+
+Someone who had written none of [the assets](../docs/assets.md) tried to lose money with them, or to get a wrong answer, on real processes. No asset was paid from another's escrow, or shown as dollars.
+Four faults were found. Each has a test in `cmd/kestrel` that failed before its fix.
+
+## What did not hold
+
+**Bug 3760: after a faulty kernel was repaired, a deposit needed no watcher.** A kernel was installed that credits a transfer to oneself out of nothing. The thief withdrew part of his yen, and a repair wrote that debt off.
+He kept 5,777 yen, against an escrow of 990. The replicas said `trusted_guest` and had no alarm, and a deposit was saved. That is bug 3155 again: the replicas add up the balances only after a raw guest.
+
+| option | cost |
+|---|---|
+| The replicas add up each asset too. | They must also walk the applications' holdings, in a heap that a faulty program wrote. That code needs the machine, which no replica may import. |
+| **They never say `trusted_guest` after a kernel that no release lists.** | Each deposit on such a chain needs a watcher for good, even if nothing was made. |
+
+This does not cover a released kernel that turns out to be faulty, since every release trusts those. Only watchers would show its shortfall.
+
+**Bug 3763: a new watcher vouched for assets whose escrows it had not seen.** Each block lists one quiet asset, so with 511 that took 17 minutes. A provider that had just started refused 504 of them.
+The limit was documented, but it took "not known" for "no alarm", and the fix above relies on watchers. A watcher now asks the ledger for every escrow when it starts, and is not ready until it has reached the block of that answer.
+Taking the answer at once would set new escrows against old balances, and raise false alarms. The cost is one call, and at least one block before a watcher is ready.
+
+**Bug 3762: the example issuer minted every lock again under a new key.** A reference and a feed belong to one key, so after `asset propose --change` the successor saw no mint. One locked ether became two.
+It now runs only as the first issuer. Reading the predecessors' feeds would be better, but the ledger names only the first issuer and the present one.
+
+**Bug 3761: `kestrel debts` said "no debts" while yen were owed.** The alert `EscrowShort` sends the operator to that command, and names no asset. It now names each other asset that has debts.
+
+## Can dollars be short on a chain that has assets?
+
+Yes, but not by any user or application. There are three ways:
+
+- The kernel is faulty, or the council has installed another.
+- A false claim was confirmed, which takes the absence of every honest validator.
+- The council has moved to the kernel while a raw guest's money was uncovered. `propose` and `announce` refuse that, but the ledger knows no balance, and cannot.
+
+Validators then [hold their votes back](../docs/votes.md) for at most 72 s on the default chain, and every asset waits, since epochs are confirmed in order. We kept that.
+
+| option | why not |
+|---|---|
+| No brake under the kernel | In the first two cases it is all the time that people get. |
+| Brake only an epoch that pays dollars | Every later epoch waits behind it, and on a live chain nearly each has some. |
+| Confirm each asset apart | Each would need its own claims and votes. |
+
+## What held
+
+| tried | result |
+|---|---|
+| Symbols in lower case, in full width and in Cyrillic; a zero id; two `--asset` flags | The right asset, or a refusal. |
+| 0 and 12 decimals; sums of one unit and of 2^64 - 1; mints past 2^55; a burn of more than is held | Exact, or refused. |
+| A holder with no dollars | One free withdrawal in each period, and a clear refusal of the next. |
+| An application that names another asset, another purse, or asset 65,537, in `take` and `pay` | `invalid`, and nothing moved. |
+| A stored chain of `fb3032d8`, amended to the kernel, then a listing, then a wiped watcher and validator | Its old references refuse euros, and feeds and balances are right. |
+| 20,010 yen of debts | Dollars and euros were paid in the block that saved them, and the repair paid the honest yen. |
+| A restore, after which GOLD has another issuer and other decimals | The old request is `unknown_asset`, and the old cursor `undone`. |
+| Five keys sending every kind of move in four assets for 55 s, while the provider and the watcher were wiped | All 20 feeds add up to the ledger balances, and the 15 of purses to Kestrel's too. No alarm was raised. |
+| 511 assets | Receipts take 68 KB, and `fb3032d8` verifies one of dollars. `balance` takes 2.4 s. |
+
+After that restore, a command that names GOLD by its symbol pays the new GOLD, even under the reference of a payment that was lost. It is paid once. A script that must not do that names the id.
+
+## Not tried
+
+Pruning, and a dispute beyond the one in `assets-small`. The pages and the TypeScript client were only read.
