@@ -47,9 +47,9 @@ Validators then [hold their votes back](../docs/votes.md) for at most 72 s on th
 | Symbols in lower case, in full width and in Cyrillic; a zero id; two `--asset` flags | The right asset, or a refusal. |
 | 0 and 12 decimals; sums of one unit and of 2^64 - 1; mints past 2^55; a burn of more than is held | Exact, or refused. |
 | A holder with no dollars | One free withdrawal in each period, and a clear refusal of the next. |
-| An application that names another asset, another purse, or asset 65,537, in `take` and `pay` | `invalid`, and nothing moved. |
+| An application that takes or pays in another asset than the account's, takes from another purse, or pays in asset 65,537 | `invalid`, and nothing moved. |
 | A stored chain of `fb3032d8`, amended to the kernel, then a listing, then a wiped watcher and validator | Its old references refuse euros, and feeds and balances are right. |
-| 20,010 yen of debts | Dollars and euros were paid in the block that saved them, and the repair paid the honest yen. |
+| 20,010 yen of debts | Dollars and euros were paid at once, and the repair paid the honest yen. |
 | A restore, after which GOLD has another issuer and other decimals | The old request is `unknown_asset`, and the old cursor `undone`. |
 | Five keys sending every kind of move in four assets for 55 s, while the provider and the watcher were wiped | All 20 feeds add up to the ledger balances, and the 15 of purses to Kestrel's too. No alarm was raised. |
 | 511 assets | Receipts take 68 KB, and `fb3032d8` verifies one of dollars. `balance` takes 2.4 s. |

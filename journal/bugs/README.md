@@ -722,3 +722,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3502](../the-default-chain.md#a-second-reading): on a continuous chain, `games_500` fired only once the dispute was ending.
 - [3402](bug-3402-spare-calls-waited-for-names.md): every spare call waited for the name server.
 - [3421](../attacking-witnesses.md#what-did-not-hold): a wait for the witnesses succeeded though images from before their list had undone its block.
+- [3760](../attacking-assets.md#what-did-not-hold): after a faulty kernel was repaired, a deposit needed no watcher.
+- [3761](../attacking-assets.md#what-did-not-hold): `kestrel debts` said "no debts" while another asset was owed.
+- [3762](../attacking-assets.md#what-did-not-hold): the example issuer minted every lock again under a new key.
+- [3763](../attacking-assets.md#what-did-not-hold): a new watcher vouched for assets whose escrows it had not seen.
