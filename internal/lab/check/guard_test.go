@@ -102,3 +102,19 @@ func TestTheModelFindsPlantedErrorsInTheGuard(t *testing.T) {
 		}
 	}
 }
+
+func TestTheModelAndTheLedgerKeepTheSameGuardThroughAmendments(t *testing.T) { // bug 3780
+	seen := sightings{}
+	for seed := range uint64(4) {
+		w := newGuarded(t, seed)
+		for m := w.model; m.height < 250; {
+			if w.offerHeavyBlock(); m.announced == nil && m.height%20 == 0 {
+				w.offer([]chain.Entry{w.drawVoteTerms()})
+			}
+			drains := m.terms.drained(m.open.epoch)
+			seen.add("a drain behind heavy epochs", drains && m.load().weight > m.open.weight+fullBucket)
+			seen.add("a drain whose bucket is low", drains && m.guardTokens() <= roundUp(commonGuard, 64))
+		}
+	}
+	seen.want(t, 5)
+}
