@@ -69,7 +69,9 @@ func (a *awaited) hold(ctx context.Context) (held bool) {
 	c, v := a.client, a.client.current()
 	defer func() {
 		if !a.last.Stage.Final() && !over(ctx) {
-			c.failedAt(v, errLost)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.moveOn(v) // Its other held calls stay where they are.
 		}
 	}()
 	call, cancel := context.WithCancel(ctx)
