@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -23,8 +24,27 @@ const (
 
 // gateway stands for an exchange or a wallet's server, which sends many users' envelopes in each call.
 type gateway struct {
-	client *client.Client
-	queue  chan queued
+	send  record.Batcher
+	queue chan queued
+}
+
+// newGateway streams its answers only for the mix, which fills blocks with moves of all kinds. Under any
+// other load a move's time is that of its batch's slowest, as it is for whoever uses SubmitBatch.
+func newGateway(c *client.Client, load Config) gateway {
+	g := gateway{c.SubmitEach, make(chan queued, maxInFlight)}
+	if load.mixes() {
+		return g
+	}
+	g.send = func(ctx context.Context, envelopes []chain.Envelope, answered func(int, chain.Receipt)) error {
+		receipts, err := c.SubmitBatch(ctx, envelopes)
+		for i, r := range receipts {
+			if err == nil || r.Reason != chain.OK || r.Height > 0 {
+				answered(i, r)
+			}
+		}
+		return err
+	}
+	return g
 }
 
 // queued is an envelope that waits at a gateway.
@@ -95,19 +115,19 @@ func (r *loader) gather(ctx context.Context, g gateway) {
 			}
 		}
 		full := batch
-		r.senders.Go(func() { r.sendBatch(ctx, g.client, full) })
+		r.senders.Go(func() { r.sendBatch(ctx, g.send, full) })
 		batch, late = nil, nil
 	}
 }
 
-func (r *loader) sendBatch(ctx context.Context, c *client.Client, batch []queued) {
+func (r *loader) sendBatch(ctx context.Context, send record.Batcher, batch []queued) {
 	envelopes, due := make([]chain.Envelope, len(batch)), make([]time.Time, len(batch))
 	for i, q := range batch {
 		envelopes[i], due[i] = *q.envelope, q.due
 	}
 	// The client waits out every fault, so an error is a wrong answer. Only a replay can be older than the retention.
 	answered := make([]bool, len(batch))
-	err := r.writer.SubmitEach(ctx, c, envelopes, due, func(i int, receipt chain.Receipt) {
+	err := r.writer.SubmitEach(ctx, send, envelopes, due, func(i int, receipt chain.Receipt) {
 		answered[i] = true
 		batch[i].answer(receipt)
 	})

@@ -184,7 +184,7 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 		if i < replicas {
 			r.clients = append(r.clients, c)
 		} else {
-			r.gateways = append(r.gateways, gateway{c, make(chan queued, maxInFlight)})
+			r.gateways = append(r.gateways, newGateway(c, plan.Config))
 		}
 	}
 	r.epochs = l.tallies()

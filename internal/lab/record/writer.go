@@ -103,9 +103,12 @@ func (w *Writer) submission(envelope []byte, due time.Time, asked *attempts, sen
 	return receipts, err
 }
 
-// SubmitEach is c.SubmitEach, with each envelope written down as a submission that was made when it was due.
+// Batcher sends a batch, and tells of each answer as client.Client.SubmitEach does.
+type Batcher func(context.Context, []chain.Envelope, func(int, chain.Receipt)) error
+
+// SubmitEach calls send, with each envelope written down as a submission that was made when it was due.
 // Each answer keeps its own time, though all are written together at the end.
-func (w *Writer) SubmitEach(ctx context.Context, c *client.Client, envelopes []chain.Envelope, due []time.Time, tell func(int, chain.Receipt)) error {
+func (w *Writer) SubmitEach(ctx context.Context, send Batcher, envelopes []chain.Envelope, due []time.Time, tell func(int, chain.Receipt)) error {
 	first := w.submissions.Add(uint64(len(envelopes))) - uint64(len(envelopes)) + 1
 	frames := make(wire.Writer, 0, usualFrame*len(envelopes))
 	for i, e := range envelopes {
@@ -114,7 +117,7 @@ func (w *Writer) SubmitEach(ctx context.Context, c *client.Client, envelopes []c
 	w.writeBatch(kindBatchSent, first, frames)
 	var asked attempts
 	frames = frames[:0]
-	err := c.SubmitEach(asked.trace(ctx), envelopes, func(i int, r chain.Receipt) {
+	err := send(asked.trace(ctx), envelopes, func(i int, r chain.Receipt) {
 		appendFrame(&frames, kindAnswered, answered(first+uint64(i), &asked, chain.OK, []chain.Receipt{r}))
 		tell(i, r)
 	})
