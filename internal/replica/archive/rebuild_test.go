@@ -64,7 +64,7 @@ func TestNoReferenceIsDeniedWhileTheIndexIsRebuiltMergedPrunedOrCutShort(t *test
 			sweepAll(t, a)
 		}
 		if step%10 == 0 {
-			a.flushIndex()(t.Context())
+			must(t, a.index.current.Load().db.Flush())
 		}
 	}
 	asking.Wait()
