@@ -73,7 +73,7 @@ Reads on real processes, with 240,000 moves kept, so that the old index was all 
 | `Feed` of 100, of the hottest account | 13,270, 7,417, 9,178 | 11,498, 6,501, 10,482 |
 | a receipt | 3,576, 3,137, 3,643 | 2,951, 2,843, 4,074 |
 
-The drill `rot` kept every promise, and its five archives passed the audit. The golden directories of all earlier releases open, and the rolling upgrades from `fb3032d8` pass. The time to build a large index again was not measured.
+The drill `rot` kept every promise, and its five archives passed the audit. The golden directories of all earlier releases open, and the rolling upgrades from `fb3032d8` pass. The time to build the index again [was measured later](crashing-the-archive-and-the-overlap.md#the-archive).
 
 ## What went wrong on the way
 
@@ -98,5 +98,5 @@ The drill `rot` kept every promise, and its five archives passed the audit. The 
 | `history.stored`, and `TestATableOfTheSameSizeHidesNoWithdrawal` | They wait for the merger after each block, so that their files do not depend on scheduling. |
 | `TestAKeyWithTheSameStartOfAnIdFindsNoOtherMove` | It plants a posting, and not a key. |
 | `TestTheHealthIsKnownWhileTheIndexCannotBeWritten` | It fills Pebble's memory with nine values, and not four, since its blocks no longer do. It still fails unless the index stalls. |
-| `TestADiskWithRoomIsNotRationed` | A disk of 4,600 GB is rationed with 3,100 used, where the row had 2,800, since less is kept for rations. |
+| `TestADiskWithRoomIsNotRationed` | A disk of 4,600 GB is rationed with 3,040 used, where the row had 2,800, since less is kept for rations. |
 | the tests of the advised disks | They use 4,750 and 880 GB, in place of 5,000 and 1,050. |

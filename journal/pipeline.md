@@ -111,7 +111,7 @@ When a block is full, the moves of busy senders go last, so almost every batch h
 | Answer early, and have the client send the rest again | Each copy is verified again, and takes one of the move's 16 tickets. In a long wait the client would be told `busy`. |
 | **A stream of answers, `SubmitEach`** | Chosen. It waits 50 ms after a decision for the others of the same block. |
 
-`SubmitBatch` is unchanged. The Go client and the load's gateways use the stream, and the TypeScript client does not yet.
+`SubmitBatch` is unchanged. The Go client has the stream, and the TypeScript client does not yet. The load's gateways use it [only for the mix](crashing-the-archive-and-the-overlap.md#the-changed-tests).
 
 ## Snapshots
 

@@ -74,7 +74,7 @@ func TestADiskWithRoomIsNotRationed(t *testing.T) { // bug 2483
 		size, held float64
 		rationed   bool
 	}{
-		{reference, 4600e9, 0, false}, {reference, 4600e9, steadyMonth, false}, {reference, 4600e9, 3100e9, true},
+		{reference, 4600e9, 0, false}, {reference, 4600e9, steadyMonth, false}, {reference, 4600e9, 3040e9, true},
 		{chain.Reference(), 600e9, 200e9, false},
 		{devnet, 20e9, 0, false}, {devnet, 100e9, 40e9, false}, {devnet, 100e9, 50e9, true}, {devnet, 1e9, 0, true},
 	} {
