@@ -198,7 +198,8 @@ func TestACallThatIsOutbidInEveryBlockDoesNotHoldUpLowerCalls(t *testing.T) {
 
 // A caller can hang up and leave its ticket, so 16 copies of each move were 5 million tickets.
 func TestCopiesAreBoundedInAll(t *testing.T) {
-	const moves = maxCopies/15 + 100
+	const afterTheLimit = 99 // So many moves come once the copies have no more room. Each keeps its first ticket and its latest.
+	const moves = maxCopies/15 + 1 + afterTheLimit
 	m := newMarket(t, chain.Reference(), moves)
 	for round := range 2 {
 		kept := 0
@@ -210,7 +211,13 @@ func TestCopiesAreBoundedInAll(t *testing.T) {
 				}
 			}
 		}
-		if kept != moves+maxCopies {
+		_, answers := m.pool.Build(m.ledger, 0)
+		for _, a := range answers {
+			if a.Receipt.Reason == chain.Busy { // It has made way for a later copy.
+				kept--
+			}
+		}
+		if kept != moves+maxCopies+afterTheLimit {
 			t.Fatalf("in round %d, the pool keeps %d tickets for %d moves", round, kept, moves)
 		}
 		for m.pool.Len() > 0 {
