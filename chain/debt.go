@@ -76,18 +76,28 @@ func (c *DebtChanges) read(r *wire.Reader) {
 	}
 }
 
-// Repairs reports whether t installs a guest or writes off debts, and changes nothing else of old but the edition, with the votes that come with that.
+// Repairs reports whether t installs a guest or writes off debts, and changes nothing else of old but the edition, with the votes and the absence budget that come with that.
 // Blocks replay by this, so what WithWindowForVotes gives to a stored chain must never change.
 func (t *Terms) Repairs(old *Terms) bool {
 	c := old.Constants
 	c.Rules = t.Constants.Rules
 	if c.Voting() && !old.Constants.Voting() {
-		c = c.WithWindowForVotes()
+		more := max(t.Constants.AbsenceBudget, c.AbsenceBudget) - c.AbsenceBudget
+		c = c.WithMoreAbsence(min(more, c.MostAbsenceOfARepair())).WithWindowForVotes()
 	}
 	repaired := *old
 	repaired.Follows, repaired.Constants, repaired.WriteOff = t.Follows, c, t.WriteOff
 	repaired.Guest, repaired.Program, repaired.Image, repaired.KeepScratch, repaired.NoData = t.Guest, t.Program, t.Image, t.KeepScratch, t.NoData
 	return len(t.Image)+len(t.WriteOff) > 0 && bytes.Equal(t.Encode(), repaired.Encode())
+}
+
+// MostAbsenceOfARepair is how many ticks a repair that brings votes may add to the absence budget. Their guard takes about a tenth longer to fetch.
+func (c Constants) MostAbsenceOfARepair() uint64 { return c.AbsenceBudget / 4 }
+
+// WithMoreAbsence adds ticks to the absence budget, and to the window that must cover it.
+func (c Constants) WithMoreAbsence(ticks uint64) Constants {
+	c.AbsenceBudget, c.Window = c.AbsenceBudget+ticks, c.Window+ticks
+	return c
 }
 
 func (t *Terms) checkWriteOff() error {

@@ -25,6 +25,25 @@ func TestARepairMayLengthenAWindowThatIsTooShortForVotes(t *testing.T) { // bug 
 	}
 }
 
+func TestOnlyARepairThatBringsVotesMayLengthenTheAbsenceBudget(t *testing.T) { // bug 3621
+	for _, c := range []struct {
+		from, to, ticks uint64
+		repairs         bool
+	}{
+		{ProgressRules, KnownRules, 30, true}, {ProgressRules, KnownRules, 31, false},
+		{ProgressRules, ProgressRules, 1, false}, {KnownRules, KnownRules, 1, false},
+	} {
+		old := &Terms{Constants: ReferenceContinuousOf(c.from)}
+		next := &Terms{Constants: old.Constants.WithMoreAbsence(c.ticks), Image: []PieceAt{{}}}
+		if next.Constants.Rules = c.to; c.to > c.from {
+			next.Constants = next.Constants.WithWindowForVotes()
+		}
+		if next.Repairs(old) != c.repairs {
+			t.Errorf("it is not so that %+v", c)
+		}
+	}
+}
+
 func TestAChainOfOver400SeatsCanReachEdition5(t *testing.T) {
 	bug, old := known.Bug(t, 3383), &Terms{Constants: ReferenceContinuousOf(ProgressRules), Council: []Key{KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))}, Quorum: 1}
 	if old.Constants.Seats = MaxVotingSeats + 1; old.Validate() != nil {

@@ -138,6 +138,9 @@ func (m *model) payDebt(d chain.Debt) {
 func repairs(old, next *terms) bool {
 	c := old.Constants
 	if c.CloseBlocks > 0 && c.Rules < fifthEdition && next.Constants.Rules >= fifthEdition {
+		if longer := next.Constants.AbsenceBudget; longer > c.AbsenceBudget && longer-c.AbsenceBudget <= c.AbsenceBudget/4 {
+			c.Window, c.AbsenceBudget = c.Window+longer-c.AbsenceBudget, longer
+		}
 		c = withWindowForVotes(c, next.Constants.Rules)
 	}
 	c.Rules = next.Constants.Rules

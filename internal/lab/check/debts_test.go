@@ -140,6 +140,22 @@ func TestEveryTightChainHasTheRepairThatThePageGives(t *testing.T) { // bug 3380
 	}
 }
 
+func TestTheModelAndTheLedgerLetARepairAddTheSameAbsence(t *testing.T) { // bug 3621
+	old := chain.Terms{Constants: chain.ReferenceContinuousOf(fourthEdition)}
+	for absence := uint64(110); absence < 160; absence++ {
+		for _, slack := range []uint64{0, 1} {
+			next := chain.Terms{Constants: old.Constants, WriteOff: []chain.Key{{1}}}
+			c := &next.Constants
+			c.Rules, c.AbsenceBudget, c.Window = fifthEdition, absence, c.Window+absence-c.AbsenceBudget+slack
+			*c = c.WithWindowForVotes()
+			want := slack == 0 && absence >= 120 && absence <= 150
+			if model := repairs(&terms{Terms: &old}, &terms{Terms: &next}); model != want || next.Repairs(&old) != want {
+				t.Errorf("with a budget of %d and a window of %d, the model says %t, and the ledger %t", absence, c.Window, model, next.Repairs(&old))
+			}
+		}
+	}
+}
+
 // The seeds give chains that owe, pay and write off.
 func TestTheModelFindsPlantedErrorsInDebts(t *testing.T) {
 	var chains []*voters

@@ -8,7 +8,7 @@ import (
 )
 
 // KeepDebts moves the repair of a chain whose escrow is short to the edition that has debts. On an older one, a thief can stall it.
-// A chain stays as it is if it has too many seats for that edition's votes, or too short a budget for its guard, since a repair can change neither.
+// A chain stays as it is if it has too many seats for that edition's votes, since a repair cannot change those.
 func (p *Proposal) KeepDebts(ctx context.Context, ledger *client.Client) error {
 	if p.Terms.Constants.Has(chain.Debts) || !p.Terms.Repairs(p.old()) {
 		return nil
@@ -21,11 +21,15 @@ func (p *Proposal) KeepDebts(ctx context.Context, ledger *client.Client) error {
 	return nil
 }
 
+// raiseEdition lengthens the absence budget by the least that the new guard needs.
 func (p *Proposal) raiseEdition() {
-	terms, raised := *p.Terms, *p
-	terms.Constants.Rules = chain.KnownRules
-	terms.Constants, raised.Terms = terms.Constants.WithWindowForVotes(), &terms
-	if terms.Constants.Validate() == nil && raised.CheckBudget() == nil {
-		p.Terms.Constants = terms.Constants
+	terms, raised, c := *p.Terms, *p, p.Terms.Constants
+	c.Rules, raised.Terms = chain.KnownRules, &terms
+	for more := range c.MostAbsenceOfARepair() + 1 {
+		terms.Constants = c.WithMoreAbsence(more).WithWindowForVotes()
+		if terms.Constants.Validate() == nil && terms.Repairs(p.old()) && raised.CheckBudget() == nil {
+			p.Terms.Constants = terms.Constants
+			return
+		}
 	}
 }

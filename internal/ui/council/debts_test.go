@@ -5,7 +5,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
@@ -36,11 +35,12 @@ func TestAChainWithATightBudgetCanBeRepaired(t *testing.T) { // bug 3620
 	}
 }
 
-func TestEveryRepairBringsDebts(t *testing.T) {
-	if !repairOf(t, 5).Terms.Constants.Has(chain.Debts) {
-		t.Error("the default chain's does not")
-	}
-	if bug := known.Bug(t, 3621); !repairOf(t, 3).Terms.Constants.Has(chain.Debts) {
-		bug.Errorf("with three replicas it stays in edition 4, where a flood can stall it")
+func TestEveryRepairBringsDebts(t *testing.T) { // bug 3621
+	for replicas, longer := range map[int]bool{3: true, 5: false} {
+		p := repairOf(t, replicas)
+		c, old := p.Terms.Constants, p.old().Constants
+		if !c.Has(chain.Debts) || c.MayFollow(old) != nil || p.shortBudget(p.Terms) != nil || c.AbsenceBudget > old.AbsenceBudget != longer {
+			t.Errorf("with %d replicas, the repair of %+v has %+v", replicas, old, c)
+		}
 	}
 }
