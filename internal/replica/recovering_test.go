@@ -51,10 +51,11 @@ func honestSigned(blocks []*chain.Block) []uint64 {
 
 // honestCaughtUp adds to honestSigned the votes that only name an end. A seat with an empty bucket gets no offer, so those come first.
 // An end that is newer than the recorded state cannot have been fetched, so the seat has executed up to it.
-func honestCaughtUp(blocks []*chain.Block) []uint64 {
-	recorded := blocks[len(blocks)-1].Recorded
+// It must also be no older than the epoch that had closed last when the seat came back.
+func honestCaughtUp(blocks []*chain.Block, closed uint64) []uint64 {
+	least := max(closed, blocks[len(blocks)-1].Recorded+1)
 	return append(honestSigned(blocks), heightsOf(blocks, func(m chain.Tally) bool {
-		return m.Vote.Last() > recorded && slices.ContainsFunc(m.Signers, func(s chain.Signer) bool { return s.Seat == 0 })
+		return m.Vote.Last() >= least && slices.ContainsFunc(m.Signers, func(s chain.Signer) bool { return s.Seat == 0 })
 	})...)
 }
 
@@ -127,8 +128,8 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 			}
 			s.link("seat", soundPath, reached...)
 			const patience = 3 // That is too soon for it to have given up the older state.
-			if back := s.height; len(honestCaughtUp(s.run(patience))) == 0 {
-				t.Errorf("it was cut off from block %d to %d, and then signed only in %v", began, back, honestCaughtUp(s.run(20)))
+			if back, closed := s.height, uint64(len(s.ends)); len(honestCaughtUp(s.run(patience), closed)) == 0 {
+				t.Errorf("it was cut off from block %d to %d, and then signed only in %v", began, back, honestCaughtUp(s.run(20), closed))
 			}
 		})
 	}
