@@ -167,7 +167,11 @@ func (w *world) tell(b *chain.Block) {
 			w.t.Fatalf("the close is %+v, and the blocks tell %+v", c, open)
 		}
 		open.ClosedAt, open.Start, open.Inbox = b.Height, c.Start, c.Inbox
-		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1, Contract: w.TermsOf(c.Epoch + 1).Program.Contract}})
+		program := w.genesis.Program
+		if o.Amended.InForce.Since > 1 { // The blocks name amended terms only by their hash.
+			program = w.TermsOf(c.Epoch + 1).Program
+		}
+		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1, Contract: program.Contract}})
 	}
 	for _, c := range o.Confirmations() {
 		e, game := epoch(c.Epoch), c.Epoch
