@@ -115,8 +115,8 @@ All of it ran on a machine whose other cores were overloaded, and each figure is
 `guard-slows` offered 1,500 a second to a guard that allowed about 1,080. Each 16 s saved between 16,800 and 17,200, all that waited were saved later, and the checker's model agreed. Its floor on the load was our own slip in arithmetic, which failed the run and was then corrected.
 Those three drills ran before a transfer's least weight rose.
 
-**`guard-slows` has not yet passed.** Played again afterwards on three starved cores, it saved 939 a second in its worst minute, and `Rates` named the guard. But the checker found one refusal as `busy` that it could not justify, with 65,129 moves waiting.
-A replica had just lost and regained its leader. So moves that it forwarded again may have used up the pool's 65,536 copies, but that is not traced.
+**`guard-slows` then failed.** Played again afterwards on three starved cores, it saved 939 a second in its worst minute, and `Rates` named the guard. But the checker found one refusal as `busy` that it could not justify, with 65,129 moves waiting.
+That was [bug 3820](bugs/bug-3820-abandoned-copies-refused-a-waiting-move.md).
 
 Each wipe below starts from the largest state, with the accounts' assets. Three stand-in replicas give 1.31 MB a second in all, with no headers or delay, and the validator shares three cores with them. At 1.12 MB a second, each download would take a sixth longer.
 
@@ -127,15 +127,15 @@ Each wipe below starts from the largest state, with the accounts' assets. Three 
 | `AWipeAtThePeak/spread`, before the floor of 80 bits, with dollars only, on cores that two other jobs shared | 88 | 198 | **281** | **4,713** |
 | the same with that floor, no calls, and the default `memory_mib`, on cores as crowded | 88 | 186 | **380** | 3,206 |
 
-**The last two missed the budget, and have not been run on 8 free cores.** Each got about one core, and took 336 and 369 s of processor time. That is over three times what `kestrel params` assumes for the last one's steps, though it includes the stand-ins, and a collector that ran often.
-Eight cores would hide that behind the download only if most of it runs in parallel, which we did not measure. If it does not, a transfer must weigh more.
+**The last two missed the budget.** Each got about one core, and took 336 and 369 s of processor time. That is over three times what `kestrel params` assumes for the last one's steps, though it includes the stand-ins, and a collector that ran often.
+On eight free cores the last [took 167 s](second-reading-of-the-guard.md#the-heaviest-wipe), so the floor stays.
 
     go test ./internal/lab/bench -run '^$' -bench 'AWipeAtThePeak|AWipeUnderTheKernel' -benchtime 1x -timeout 2h -lent 0
 
 ## What it costs, and what is left
 
 - **The estimate rose from 226 s to 229,** with assets. With the built-in guest it is 221, where edition 4 has 202. So a stored chain with three replicas must lengthen its budget to reach edition 5.
-  A repair may not do that, so such a chain's repair was refused outright (bug 3620). It now stays in edition 4, where a flood can stall it (bug 3621, open).
+  A repair may not do that, so such a chain's repair was refused outright (bug 3620). It then stayed in edition 4, where a flood could stall it (bug 3621). A repair may now add a quarter to the budget ([the second reading](second-reading-of-the-guard.md#bug-3621)).
 - **A replica that is emptied fetches more blocks before it serves:** two windows of them, or 13 million moves at these rates.
 - **The reserve is smaller.** Beyond the common room it lasts 1,070 blocks of the heaviest withdrawals, where it lasted 2,048. The bucket makes the common room last 350 blocks or more, where 32 could use it up.
 - **`Constants.Validate` does not check the budget.** It cannot tell a trial from a real chain, or know the number of replicas. `init` and `amend` refuse, and nodes report it.

@@ -718,6 +718,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3401](bug-3401-a-queue-stopped-the-spare-calls.md): a queue that the probes allow made every spare call fail.
 - [3500](bug-3500-a-failing-move-ended-every-read.md): in TypeScript, a move that every replica failed ended each read beside it.
 - [3700](bug-3700-go-ended-every-read-too.md): in Go too, a move or a stream that every replica failed ended each read beside it.
+- [3820](bug-3820-abandoned-copies-refused-a-waiting-move.md): copies that clients had abandoned got a waiting move refused as busy.
 - [3501](../the-default-chain.md#a-second-reading): a raw guest for a chain with the kernel was refused with a reason about `block_fuel`.
 - [3502](../the-default-chain.md#a-second-reading): on a continuous chain, `games_500` fired only once the dispute was ending.
 - [3402](bug-3402-spare-calls-waited-for-names.md): every spare call waited for the name server.
