@@ -42,11 +42,24 @@ But its rows cannot all be full then. Nothing is pending on an idle chain, so a 
 A later withdrawal is saved after the ticks have resumed. So at the defaults the cost lies within the bound.
 
 That fails on other constants. Blocks of 500 ms lose 15, and a chain with no pipeline has no such row. Such chains now keep their probes at the full rate.
+That includes the devnet, with its blocks of 250 ms, whose idle replica went from 17 GB a day back to 96. With the default block time and budgets it sent 13. Each figure is of loopback's counter, over 8 or 10 s.
 Adding the blocks to the bound would have made the promise 710 for every chain, to cover a case that the defaults do not have.
 
 ## What held
 
-These were only read, unless a drill is named.
+These drills ran once each on three cores, with the checker on, short windows and quick blocks. Every promise held.
+
+| drill | result |
+|---|---|
+| Each block pays itself, and the leader is killed every 7 s, 12 times. There are two amendments, twins, a new playing key, four assets, a provider, and seats that join and leave. | 97% were paid by their own block, and none twice. |
+| A validator is away until its bucket is empty, and returns wiped while each block pays itself. Later it is paused. | It had its veto back, and users waited for it. |
+| An amendment from edition 4, after a record and beside holdouts and 14 lies. The validator and the leader are wiped at the switch, and the validator again while liars vote for a theft. | No lie won. |
+| After 38 s of idleness, with blocks of 1 s and a silent seat: 160 lies, the whole censorship budget, a wipe and a dead leader. | The best lie reached 13 of 84 ticks. The second epoch closed 15 blocks after the first, with a spacing of 9. The rule above allows 8 for that. |
+
+An earlier play of the third shared its three cores with two other drills. The leader was starved for 118 s of a wait of 175, and the checker found that wait 2 s too long. It did not recur with less load on those cores.
+No link was flooded from an idle start, apart from [the author's run](idle-probes.md#the-watch), and no restore was played beside appendices.
+
+The first attack below has a test, which also offers random messages to both guests. The others were only read.
 
 | attack | why it fails |
 |---|---|
