@@ -39,6 +39,10 @@ func newShortEpochs(t *testing.T, disk vfs.FS, dir string) shortEpochs {
 	c := chain.Reference()
 	c.Rules = chain.ProgressRules // Its seats sign agreements.
 	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime, c.Bond, c.MoveFee = 16, 1, 1, 10, replicatest.Constants().Bond, 0
+	return newShortEpochsWith(t, disk, dir, c)
+}
+
+func newShortEpochsWith(t *testing.T, disk vfs.FS, dir string, c chain.Constants) shortEpochs {
 	g, log := replicatest.Genesis(t, chain.Continuous.Fill(c)), slog.New(slog.DiscardHandler)
 	l, err := ledger.New(g, judge.Check)
 	must(t, err)

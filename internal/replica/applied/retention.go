@@ -2,6 +2,7 @@ package applied
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -229,10 +230,21 @@ func (a *Chain) epochBelow(floor uint64) (ledger.Epoch, error) {
 	}
 	e, err := a.Epoch(b.Outcome.Epoch)
 	if err == nil && e.OpenedAt == floor {
-		e, err = a.Epoch(e.Number - 1)
+		e, err = a.epochClosedBelow(e.Number-1, floor)
 	}
 	if err == nil {
 		a.below.Store(&floorEpoch{floor, e})
+	}
+	return e, err
+}
+
+// epochClosedBelow finds the epoch that the block below a floor has closed. If that block's appendix confirmed it too, the archive
+// has let go of its record. The result then has only the number, and the first kept block after which the epoch was paid.
+func (a *Chain) epochClosedBelow(number, floor uint64) (ledger.Epoch, error) {
+	e, err := a.Epoch(number)
+	if _, pruned := errors.AsType[archive.Pruned](err); pruned {
+		e = ledger.Epoch{Number: number}
+		e.PaidAt, err = a.Archive.PaidAt(number, floor)
 	}
 	return e, err
 }

@@ -47,11 +47,16 @@ func (a *Archive) Epoch(number uint64) (Epoch, error) {
 	if err := r.Done(); err != nil {
 		return Epoch{}, fmt.Errorf("reading epoch %d from the index: %w", number, err)
 	}
-	e.PaidAt, err = a.firstToReach(keyPaid, number, e.ConfirmedAt)
+	e.PaidAt, err = a.PaidAt(number, e.ConfirmedAt)
 	if err == nil {
 		e.RecordedAt, err = a.firstToReach(keyRecorded, number, e.ConfirmedAt)
 	}
 	return e, err
+}
+
+// PaidAt is the first block, from a height on, after which an epoch was paid. It is 0 if there is none.
+func (a *Archive) PaidAt(epoch, since uint64) (uint64, error) {
+	return a.firstToReach(keyPaid, epoch, since)
 }
 
 // firstToReach is the first block after which an epoch was paid, or recorded. None before since can be.
