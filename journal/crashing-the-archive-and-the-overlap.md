@@ -52,3 +52,5 @@ A hold cannot deadlock, since its timer takes no lock before it lets go of both.
 | `history.stored` and `TestATableOfTheSameSizeHidesNoWithdrawal` wait for the merger | as strict | Their assertions are unchanged. The new test above asks while the merger runs. |
 | `TestTheHealthIsKnownWhileTheIndexCannotBeWritten` | as strict | It still fails unless the index stalls. |
 | The tests of intake, the leader, gaps and withheld blocks, and `TestTheAPIsExamples` | as strict | Only names, signatures and the order of pages changed. |
+
+The figures for `leader-killed` in [the pipeline's entry](pipeline.md#a-lost-leader) may have been taken with the stream. With `SubmitBatch` again, two runs on eight cores of their own had a p99 to be saved of 2,483 and 2,579 ms, against the limit of 3,000.
