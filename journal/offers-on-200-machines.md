@@ -84,3 +84,21 @@ This is an ordinary wipe, and not the worst. The state was the genesis, which pa
 `sustained-holdout` ran whole once, at `2a6e30c6`, on 12 cores that builds and tests also used. It saved all 18.2 million moves and paid 4.57 million withdrawals, and the checker found no violation. The guard never bound, and the longest gap was 2.2 s.
 
 **It missed two limits:** its worst minute had 9,614 moves a second, and a p99 of 6.3 s. Four of its 30 minutes missed. I had raised the drill's priority and thought that enough, but other programs kept the leader from a core for 319 s. It has not been played on free cores, and `sustained` has not been played whole.
+
+## Against the last release, by turns
+
+`fb3032d8` and `36ce4e36` took three turns each on 32 quiet AMD EPYC cores. Each drill had a new seed, 3 million accounts, one real validator and 199 stand-ins on loopback, and 30 s of withdrawals with `zipf = 1.1`. The checker passed all twelve.
+
+| a second | figure | `fb3032d8` | now |
+|---|---|---|---|
+| 1,000 | median wait, s | 5.99, 5.95, 5.99 | 1.23, 1.24, 1.23 |
+| | p99, s | 7.99, 7.98, 7.98 | 4.10, 4.06, 4.08 |
+| | p99 to be saved in the worst epoch, s | 2.07, 2.04, 2.06 | **2.66, 2.61, 2.65** |
+| 10,000 | median wait, s | 6.21, 6.21, 6.20 | 3.17, 3.16, 3.19 |
+| | p99, s | 8.16, 8.15, 8.18 | 4.15, 4.14, 4.17 |
+| | p99 to be saved in the worst epoch, s | 2.26, 2.22, 2.24 | 2.26, 2.18, 2.20 |
+| | the leader's µs for each | 76, 72, 80 | 67, 65, 73 |
+| | a follower's | 54, 50, 54 | 47, 50, 52 |
+
+At 1,000 a second, each run had a block that missed its offer, which makes the p99. In a repeat on another machine that was the chain's second block, and no later one. The load begins at the first block, two seconds after the replicas, so the seats were probably still starting.
+The processor times are over the whole short drill, its start included. They show a gain of about a tenth, and not the half that was the aim.
