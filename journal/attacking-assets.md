@@ -1,9 +1,13 @@
 # Attacking assets as a user
 
 Someone who had written none of [the assets](../docs/assets.md) tried to lose money with them, or to get a wrong answer, on real processes. No asset was paid from another's escrow, or shown as dollars.
-Four faults were found. Each has a test in `cmd/kestrel` that failed before its fix.
+Five faults were found. Each has a test that failed before its fix.
 
 ## What did not hold
+
+**Bug 3764: every feed failed once a chain of edition 5 had pruned,** in dollars too. To say where feeds begin, a replica looks up the epoch that closed just below its floor.
+Until [appendices](the-offer.md), a later block confirmed that epoch, so its record was kept. Now the closing block itself can, and the lookup answered `pruned`. That also kept the replica from telling watchers its first whole epoch.
+It now asks only when that epoch was paid, which the kept blocks say. The tests of pruning had played hourly chains, or edition 4. `TestFeedsGoOnOnceBlocksThatSettledTheirOwnEpochsArePruned` plays 1,200 such blocks.
 
 **Bug 3760: after a faulty kernel was repaired, a deposit needed no watcher.** A kernel was installed that credits a transfer to oneself out of nothing. The thief withdrew part of his yen, and a repair wrote that debt off.
 He kept 5,777 yen, against an escrow of 990. The replicas said `trusted_guest` and had no alarm, and a deposit was saved. That is bug 3155 again: the replicas add up the balances only after a raw guest.
@@ -52,10 +56,14 @@ Validators then [hold their votes back](../docs/votes.md) for at most 72 s on th
 | 20,010 yen of debts | Dollars and euros were paid at once, and the repair paid the honest yen. |
 | A restore, after which GOLD has another issuer and other decimals | The old request is `unknown_asset`, and the old cursor `undone`. |
 | Five keys sending every kind of move in four assets for 55 s, while the provider and the watcher were wiped | All 20 feeds add up to the ledger balances, and the 15 of purses to Kestrel's too. No alarm was raised. |
+| A chain that has pruned a listing and its first mint, with a wiped watcher | Balances, receipts and withdrawals are right, and so are feeds since bug 3764. The mint's reference is not made again. |
 | 511 assets | Receipts take 68 KB, and `fb3032d8` verifies one of dollars. `balance` takes 2.4 s. |
 
 After that restore, a command that names GOLD by its symbol pays the new GOLD, even under the reference of a payment that was lost. It is paid once. A script that must not do that names the id.
 
 ## Not tried
 
-Pruning, and a dispute beyond the one in `assets-small`. The pages and the TypeScript client were only read.
+A dispute beyond the one in `assets-small`. The pages and this release's TypeScript client were only read.
+
+`assets-small --by-ticks` ran three times on three cores of a crowded machine. The first run failed, with 21% of withdrawals paid in their own block where it expects 30%, while other programs kept the leader from a core for 14 s.
+The other two, of the builds before and after the fix of bug 3763, had 76% and 79%. The checker found nothing else in any.

@@ -727,3 +727,4 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3761](../attacking-assets.md#what-did-not-hold): `kestrel debts` said "no debts" while another asset was owed.
 - [3762](../attacking-assets.md#what-did-not-hold): the example issuer minted every lock again under a new key.
 - [3763](../attacking-assets.md#what-did-not-hold): a new watcher vouched for assets whose escrows it had not seen.
+- [3764](../attacking-assets.md#what-did-not-hold): every feed failed once a block that had settled its own epoch was pruned.
