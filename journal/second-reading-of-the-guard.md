@@ -26,8 +26,8 @@ At the 1.12 MB a second that `kestrel params` assumes, the download takes 24 s m
 | test | what changed | verdict |
 |---|---|---|
 | `TestNoFloodStallsARepairOrKeepsOutTheCover` | On edition 5 its stand-in claims every pending epoch, and not only the oldest | **As strict.** A real validator backs every pending epoch. The floods and the 600 blocks stay, and the new limit of two windows is far tighter. |
-| `TestARecordDoesNotStrandAValidatorThatIsDownloading` | A vote with no inputs counts if its end is newer than the record | **Weaker, and mended.** Such an end cannot be fetched, so the vote does show execution. But one epoch past the record was enough, where the old test needed a pending one. The end must now also be no older than the last close before the return. All five cases pass within the same three blocks. |
-| the SDK's "pays each payment once while the replica in use is paused" | It orders again after a proved expiry | **As strict on paying once:** the feed must hold exactly the 200 ids that were reported, so an expired order that was paid fails it. "No order expires" is now held only by the long run, and on a simulated clock. The quick run has lost it. |
+| `TestARecordDoesNotStrandAValidatorThatIsDownloading` | A vote with no inputs counts if its end is newer than the record | **Weaker, and mended.** Such an end cannot be fetched, so the vote does show execution. But one epoch past the record was enough, where the old test needed a pending one. The end must now also be no older than the last close before the return. All five cases pass within the same three blocks. With no superseded state kept, two of edition 5's three cases fail. The third wants the genesis, which replicas keep anyway. |
+| the SDK's "pays each payment once while the replica in use is paused" | It orders again after a proved expiry | **As strict on paying once:** the feed must hold exactly the 200 ids that were reported, so an expired order that was paid fails it. "No order expires" is now held only by the long run, and on a simulated clock. The quick run has lost it. One run with `KESTREL_LONG` passed, with no expiry. |
 | the ledger's model of epochs | It took a new epoch's contract from the ledger itself | **Weaker, and mended.** It uses the genesis's until an amendment is in force. |
 | `scenarios/guard.toml`, `BenchmarkAWipe/guard`, `TestTheGuardOfEdition4StopsAtItsLimitsInBytes` | Pinned to edition 4 | The same limits on that edition. **Edition 5 has no drill of the worst return on real processes.** It has the benchmarks, and `sustained-wipe` at an ordinary load. |
 | `TestANewChainAdmitsThreeMillion…`, the packing of balances, the longest move | More real moves, more entropy, a longer move | Stricter. |

@@ -21,3 +21,4 @@ It kept 65,536 tickets beyond each move's first, and refused any more. The run h
 
 **Tests.** `TestAbandonedCopiesDoNotKeepASenderFromItsAnswer` failed at the fourth try, and passes now.
 `TestCopiesAreBoundedInAll` demanded the very refusal. It keeps its workload, and now counts the tickets that stay. That is still an exact number, which is 99 higher: one for each move that comes after the room is gone. Nobody else has read that change.
+With the fix, `guard-slows` passed its one run, unchanged and on three cores. Its clients made 139,549 repeated tries, where the failing run had 153,893, and none was answered `busy`.
