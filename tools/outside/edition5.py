@@ -3,11 +3,12 @@
 They only play and write down; judge_edition5.py decides what was right."""
 import itertools, json, random, time
 import episodes
+from assets import Euros
 from check import tool
 from cluster import ACCOUNTS, HERE, LIARS, Node, sh, succeeds
 from episodes import OVERDRAFT
 from faults import until
-from sign import Call
+from sign import Call, Key
 from spells import NEVER
 from users import begin, spawn
 
@@ -48,7 +49,7 @@ class Default(episodes.Episode):
 
 
 class Banking(Default):
-    """Six people move money among themselves and through two copies of a hostile application, beside `kestrel load`."""
+    """Six people move dollars and euros among themselves and through two copies of a hostile application, beside `kestrel load`."""
 
     def story(self):
         u = self.users
@@ -56,6 +57,8 @@ class Banking(Default):
         sh(f'bin/kestrel app build {HERE}/testdata/bank.c -o bank.app')
         self.apps = [json.loads(sh(f'bin/kestrel app deploy bank.app --key cluster/treasury.key --reference {n} --json'))['id'] for n in (1, 2)]
         self.record.event('cast', payee=self.payee.address, sink=self.sink.address, owner=u.owner.address, apps=self.apps, people={k.address: k.index for k in u.people})
+        self.euros = Euros(self, self.payee)
+        self.euros.start()
         load = tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={self.c.seed}', f'--accounts={ACCOUNTS}',
                     '--for=1h', '--per-s=50', '--app=swap', '--calls-per-s=10', '--zipf=1.1', '--overdraft=0.1', '--replay=0.05')
         for key in u.people:
@@ -136,6 +139,7 @@ class Banking(Default):
             u.find(o)
         for node, key in itertools.product(self.c.executors, u.people):
             until(lambda: self.read_balance(node, key, last=True) and all(self.read_kept(node, app, key, last=True) for app in self.apps), 20)
+        self.euros.audit()
         while more:
             page = u.ask('Ledger/Feed', {'key': self.payee.address, 'cursor': cursor})
             cursor, more = page['cursor'], page['more']
@@ -195,6 +199,8 @@ class OldImages(Default, episodes.Undone):
             self.put_back_images(told=False)
             self.set_on(THEFT | dict(tactics='vote_only', at='2s'))
             thefts.append(spawn(self.come_back))
+        self.euros = Euros(self, Key())
+        self.euros.start()
         self.pay_for(10)
         with self.fault('kill', self.c.validators[0]), self.fault('kill', self.c.validators[1]):
             self.take_receipt(self.send(u.people[2], 'pay', u.people[3].address, 1))
@@ -209,6 +215,10 @@ class OldImages(Default, episodes.Undone):
         thefts[0].join()
         until(lambda: self.liars.poll() is not None, 150)
         self.hear_the_liars()
+
+    def audit(self):
+        super().audit()
+        self.euros.audit()
 
     def come_back(self):
         """Well within the honest side's budget."""

@@ -7,7 +7,7 @@ import losses
 from judge_continuous import Continuous
 from judge_status import Status
 from judge_upkeep import Upkeep
-from rules import END_OF_BLOCK, QUERIES, Rules, Steps, kind_of, place, read_record, rising
+from rules import END_OF_BLOCK, QUERIES, Rules, Steps, kind_of, payout_of, place, read_record, rising
 
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
 SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey', 'lose_file'}
@@ -700,7 +700,7 @@ class Judge(Status, Upkeep, Rules):
                     self.must('P76 a past time is that of its block', clock(time) == times[w[step]], c)
             if w.get('settled'):
                 sale = w.get('sale', {})
-                self.must('P75 payout is what the escrow paid', w.get('payout') == (dict(to=sale.get('buyer', o['to']), amount=o['amount']) if o['valid'] else None), c)
+                self.must('P75 payout is what the escrow paid', payout_of(w) == (dict(to=sale.get('buyer', o['to']), amount=o['amount']) if o['valid'] else None), c)
             else:
                 self.forecast(w, c, w['epoch'], o['settled'])
                 misses += [self.miss(w['expected'], o['settled'], w['epoch'], c['t'])] if w.get('expected') and o['settled'] else []

@@ -1,11 +1,12 @@
 """Judges the record of an episode of edition5.py: judge_edition5.py [--doctor] RUN. It exits 0 only if all is as it should be.
 
 Its rules come from docs/votes.md, witnesses.md, kernel.md and applications.md."""
-import collections, json, math, statistics
+import collections, itertools, json, math, statistics
 import judge_episodes, receipts
 from judge import add, answer, event
+from judge_assets import Assets
 from judge_episodes import Episode, Undone, receipt, words
-from rules import Rules, Steps
+from rules import Rules, Steps, in_asset, payout_of
 
 USUAL_BLOCKS, MOST_BLOCKS = 1, 5  # from the saving to the payout. A vote is in by the fourth tick, and the pages follow.
 RESUMES_S = 20  # from the return of the power
@@ -16,12 +17,31 @@ FAILURES = dict(overreach='over_limit', mint='overdraft', forge='fault', spin='o
 def report_of(played): return json.loads(played['liars'] if played['liars'].startswith('{') else '{}')
 
 
-class Default(Episode):
+def everywhere(fits, change):
+    """Plants an error in every line that it fits, for a rule that allows a few."""
+    found = []
+    def collect(line):
+        found.extend([line] * bool(fits(line)))
+        return fits(line)
+    return collect, lambda _: list(map(change, found))
+
+
+class Default(Assets, Episode):
     def default_chain(self):
         k = self.constants
         self.must('P0 the chain has edition 5, votes and the kernel', k['rules'] == 5 and k['vote_ticks'] == 30 and k['block_fuel'], k)
         for e in self.events['played']:
             self.must('P1 P201 the liars win nothing', report_of(e).get('won') is False, e)
+        self.assets()
+        for o in (o for o in self.saved if o.get('withdrawal', {}).get('settled') == o['saved']):
+            e, before = (self.epochs.get(o['message']['epoch'] - n, {'paid': 1}) for n in (0, 1))
+            self.must('P233 a block pays its own withdrawal only if it closes and confirms that epoch, and all earlier ones are paid',
+                      e.get('closed') == e.get('confirmed') == o['saved'] >= before['paid'] > 0, o, e, before)
+
+    def planted_by_default(self):
+        o = [o for o in self.saved if o.get('withdrawal', {}).get('settled') == o['saved']][-1:]
+        last = answer('Ledger/Epoch', lambda c: o and c['ask']['number'] == o[0]['message']['epoch'] and c['began'] > self.events['drained'][0]['t'])
+        return self.planted_in_units() + [('its own withdrawal', last, lambda c: add(c['got']['epoch'], 'confirmed', 1))]
 
     def early(self, first, last): return [e for e in self.epochs.values() if first < e['confirmed'] <= last and e['confirmed'] - e['closed'] < self.constants['window']]
 
@@ -30,6 +50,7 @@ class Banking(Default):
     def judge(self):
         self.cast = self.events['cast'][0]
         self.withdrawals = [o for o in self.saved if o['kind'] == 'withdraw' and o['to'] == self.cast['payee']]
+        self.in_euros = [o for o in self.saved if o['kind'] == 'asset_withdraw']
         for step in self.default_chain, self.no_alarm, self.replay, self.saving, self.verdicts, self.books, self.payouts, self.speed, self.outages, self.veto, self.trouble:
             step()
         self.must('P0 the load ran throughout', all(e['to_the_end'] for e in self.events['loaded']))
@@ -39,7 +60,7 @@ class Banking(Default):
         self.due, sums, changes = {}, collections.Counter(), collections.defaultdict(list)
         for m in sorted((o for o in self.saved if 'message' in o), key=lambda o: (o['message']['epoch'], o['message']['number'])):
             o = self.orders[m['id']]
-            rejection, moved = self.call(o, sums) if o['kind'] == 'call' else self.move(o, sums)
+            rejection, moved = ('overdraft' * (o['id'] in self.rejected), []) if 'asset' in o else self.call(o, sums) if o['kind'] == 'call' else self.move(o, sums)
             for name, cents in moved:
                 sums[name] += cents
                 changes[name].append((m['saved'], m['message']['epoch'], cents))
@@ -97,27 +118,30 @@ class Banking(Default):
 
     def payouts(self):
         valid = {o['id']: o for o in self.withdrawals if not self.due[o['id']][0]}
-        for c in (c for c in self.calls['Ledger/Move'] if c['got'].get('move', {}).get('withdrawal', {}).get('settled') and c['got']['move']['to'] == self.cast['payee']):
+        for c in (c for c in self.calls['Ledger/Move'] if c['got'].get('move', {}).get('withdrawal', {}).get('settled') and c['got']['move']['to'] == self.cast['payee'] and not in_asset(c)):
             w, o = c['got']['move']['withdrawal'], valid.get(c['ask']['id'])
             self.must('P2 P201 a valid withdrawal is paid in full to its recipient, and no other is paid',
-                      (w['stage'], w.get('payout')) == (('STAGE_PAID', dict(to=o['to'], amount=o['amount'])) if o else ('STAGE_REJECTED', None)), c)
+                      (w['stage'], payout_of(w)) == (('STAGE_PAID', dict(to=o['to'], amount=o['amount'])) if o else ('STAGE_REJECTED', None)), c)
         for e in self.events['paid']:
             fed = collections.Counter(x['move']['id'] for c in self.calls['Ledger/Feed'] for x in c['got']['events'] if x['kind'] == 'EVENT_KIND_PAYOUT')
             self.must('P2 P33 each is paid once, by the balance and by the feed', e['payee'] == 1 + sum(o['amount'] for o in valid.values()) and fed == collections.Counter(valid.keys()), e)
         for e in self.events['receipt']:
             r, settled = json.loads(e['receipt']), self.moves[e['id']]['withdrawal'].get('settled', math.inf)
-            facts = {'saved' if height < settled else 'rejected' if self.due[e['id']][0] else 'paid' for height in (self.heard.at(e['began'] - 0.001), self.heard.at(e['t'] + 1))}
+            prefix = 'asset_' * ('asset' in self.orders[e['id']])
+            facts = {prefix + ('saved' if height < settled else 'rejected' if self.due[e['id']][0] else 'paid') for height in (self.heard.at(e['began'] - 0.001), self.heard.at(e['t'] + 1))}
             self.must('P94 a receipt holds, and says what became of the withdrawal', receipts.holds(r, e['chain']) and r['statement']['id'] == e['id'] and r['statement']['fact'] in facts, r['statement'], sorted(facts))
 
-    def settled(self, first, last): return [(o['saved'], o['withdrawal'].get('settled', math.inf)) for o in self.withdrawals if first <= o['saved'] <= last]
+    def settled(self, first, last, euros=False): return [(o['saved'], o['withdrawal'].get('settled', math.inf)) for o in (self.in_euros if euros else self.withdrawals) if first <= o['saved'] <= last]
 
     def speed(self):
-        rules = {'calm': 'P203 while every seat votes, a withdrawal is paid in the next block', 'twin': 'P227 the fault of either twin costs nothing',
+        rules = {'calm': 'P203 while every seat votes, a withdrawal is paid by the next block', 'twin': 'P227 the fault of either twin costs nothing',
                  'without the dead': 'P204 P210 a broken seat costs no second window, even after a power cut'}
-        for s in self.events['stretch']:
-            waits = [settled - saved for saved, settled in self.settled(s['first'], s['last'])]
-            self.table.append(f'{s["name"]:16} from block {s["first"]:4}, paid after {dict(sorted(collections.Counter(waits).items()))} blocks')
-            self.must(rules[s['name']], len(waits) >= 10 and statistics.median(waits) <= USUAL_BLOCKS and max(waits) <= MOST_BLOCKS, s, waits)
+        for s, euros in itertools.product(self.events['stretch'], (False, True)):
+            waits = [settled - saved for saved, settled in self.settled(s['first'], s['last'], euros)]
+            self.table.append(f'{s["name"]:16} from block {s["first"]:4}, {"euros" if euros else "dollars":7} paid after {dict(sorted(collections.Counter(waits).items()))} blocks')
+            self.must('P249 another asset is paid as soon as dollars must be' if euros else rules[s['name']], len(waits) >= 10 and statistics.median(waits) <= USUAL_BLOCKS and max(waits) <= MOST_BLOCKS, s, waits)
+            if s['name'] == 'calm':
+                self.must('P236 on a calm day, most withdrawals are paid in the block that saves them', 2 * waits.count(0) > len(waits), s, waits)
 
     def first_payout_after(self, t):
         """When the first withdrawal that was sent after a time was heard to be paid. All earlier ones are paid by then."""
@@ -139,8 +163,8 @@ class Banking(Default):
             self.most('most tokens that the honest seat lacked', seat['spent_tokens'])
 
     def planted(self):
-        def is_payees(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') == 'STAGE_PAID' and c['got']['move']['to'] == self.cast['payee']
-        return [
+        def is_payees(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') == 'STAGE_PAID' and c['got']['move']['to'] == self.cast['payee'] and not in_asset(c)
+        return self.planted_by_default() + [
             ('in that block', answer('Ledger/Submit', lambda c: receipt(c)['height']), lambda c: add(c['got']['receipts'][0], 'height', 1)),
             ('named payment', event('paid'), lambda e: add(e, 'sink', 1)),
             ('a verdict', answer('Watcher/Result'), lambda c: c['got']['verdict'].update(accepted=not c['got']['verdict']['accepted'])),
@@ -153,13 +177,15 @@ class Banking(Default):
             ('taken for a restore', answer('Ledger/Status'), lambda c: c['got'].update(era=1)),
             ('keeps its veto', answer('Ledger/Seats'), lambda c: [s.update(tokens=0) for s in c['got']['seats']]),
             ('the next block', *self.delayed('calm')),
+            ('as soon as dollars', *self.delayed('calm', euros=True)),
+            ('the block that saves them', *everywhere(*self.delayed('calm', blocks=1))),
             ('payouts resume', event('over', lambda e: e['number'] == [f for f in self.faults if len(f['who']) >= 5][0]['number']), lambda e: e.update(t=1e6))]
 
-    def delayed(self, name):
+    def delayed(self, name, euros=False, blocks=MOST_BLOCKS + 1):
         """An error in the last word on a withdrawal of such a stretch."""
         s = next(s for s in self.events['stretch'] if s['name'] == name)
-        ids = {o['id'] for o in self.withdrawals if s['first'] <= o['saved'] <= s['last']}
-        return answer('Ledger/Move', lambda c: c['ask']['id'] in ids and c['began'] > self.events['drained'][0]['t']), lambda c: add(c['got']['move']['withdrawal'], 'settled', MOST_BLOCKS)
+        ids = {o['id'] for o in (self.in_euros if euros else self.withdrawals) if s['first'] <= o['saved'] <= s['last']}
+        return answer('Ledger/Move', lambda c: c['ask']['id'] in ids and c['began'] > self.events['drained'][0]['t']), lambda c: add(c['got']['move']['withdrawal'], 'settled', blocks)
 
 
 class BadDay(Banking):
@@ -197,6 +223,7 @@ class OldImages(Default, Undone):
     RESTORES = 1
 
     def judge(self):
+        self.since = self.events['undone'][0]['t']
         self.default_chain()
         super().judge()
         for e in self.events['undone']:
@@ -214,7 +241,7 @@ class OldImages(Default, Undone):
 
     def planted(self):
         after = self.events['undone'][0]
-        return super().planted() + [
+        return super().planted() + self.planted_by_default() + [
             ('settles nothing', answer('Ledger/Epoch', lambda c: c['began'] > after['t'] and after['resumed'] < c['got']['epoch']['closed'] < after['resumed'] + 100),
              lambda c: c['got']['epoch'].update(confirmed=c['got']['epoch']['closed'] + 1)),
             ('was restored', answer('Ledger/Status', self.is_waiting), lambda c: c['got']['witnessing'].update(firm=False))]

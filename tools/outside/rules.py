@@ -30,7 +30,18 @@ def place(cursor):
     return (*map(int, cursor.split('-')), END_OF_BLOCK)[:2]
 
 
-def kind_of(call): return 'by reference' if 'reference' in call['ask'] else 'tally' if 'tally' in call['ask'] else 'from a height' if 'probe' in call['ask'] else call['call']
+def payout_of(withdrawal):
+    """Without the sum in another asset, if that is 0. Earlier releases have no such field."""
+    return withdrawal.get('payout') and {k: v for k, v in withdrawal['payout'].items() if (k, v) != ('units', 0)}
+
+
+def in_asset(lookup): return 'asset' in lookup['got'].get('move', {})
+
+
+def kind_of(call):
+    if 'asset' in call['ask'] or 'purse' in call['ask']:
+        return call['call'] + ' in an asset'
+    return 'by reference' if 'reference' in call['ask'] else 'tally' if 'tally' in call['ask'] else 'from a height' if 'probe' in call['ask'] else call['call']
 
 
 def read_record(run):
