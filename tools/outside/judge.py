@@ -7,7 +7,7 @@ import losses
 from judge_continuous import Continuous
 from judge_status import Status
 from judge_upkeep import Upkeep
-from rules import END_OF_BLOCK, QUERIES, Rules, Steps, kind_of, payout_of, place, read_record, rising
+from rules import END_OF_BLOCK, QUERIES, Rules, Steps, in_cents, kind_of, place, read_record, rising
 
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
 SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey', 'lose_file'}
@@ -151,7 +151,7 @@ class Judge(Status, Upkeep, Rules):
         if w.get('settled'):
             self.must('P2 a withdrawal is paid if, and only if, the balance covered it', w['stage'] == final, c)
         self.must('P34 once settled, it stays so', w.get('settled', 0) == (o['settled'] if o['settled'] <= height else 0), c, o['settled'])
-        self.must('P28 a sale is there from the block that saves it, for good', w.get('sale') == o['move']['withdrawal'].get('sale'), c)
+        self.must('P28 a sale is there from the block that saves it, for good', in_cents(w.get('sale')) == in_cents(o['move']['withdrawal'].get('sale')), c)
         if w.get('closed') and 'latest' in w:
             self.latest(o, w, c)
 
@@ -700,7 +700,7 @@ class Judge(Status, Upkeep, Rules):
                     self.must('P76 a past time is that of its block', clock(time) == times[w[step]], c)
             if w.get('settled'):
                 sale = w.get('sale', {})
-                self.must('P75 payout is what the escrow paid', payout_of(w) == (dict(to=sale.get('buyer', o['to']), amount=o['amount']) if o['valid'] else None), c)
+                self.must('P75 payout is what the escrow paid', in_cents(w.get('payout')) == (dict(to=sale.get('buyer', o['to']), amount=o['amount']) if o['valid'] else None), c)
             else:
                 self.forecast(w, c, w['epoch'], o['settled'])
                 misses += [self.miss(w['expected'], o['settled'], w['epoch'], c['t'])] if w.get('expected') and o['settled'] else []
@@ -791,7 +791,8 @@ class Judge(Status, Upkeep, Rules):
             self.must('P79 every node that has heard the ledger says that it is a trial', c['got']['trial'] != self.old or not c['got']['height'], c)
         first = {}
         for c in self.calls['Ledger/Rates']:
-            self.must('P80 every replica gives all three rates alike', first.setdefault(c['got']['height'], c['got']) == c['got'], c)
+            rates = {k: v for k, v in c['got'].items() if k != 'limit'}  # That is the replica's own view, and can change between blocks.
+            self.must('P80 every replica gives all three rates alike', first.setdefault(c['got']['height'], rates) == rates, c)
         for e in self.events['recovered']:
             self.must('P81 a wiped validator recovers through one replica with a bad disk', e['ready'] and e['blocks'] <= self.constants['absence_budget'], e)
 

@@ -6,7 +6,7 @@ import judge_episodes, receipts
 from judge import add, answer, event
 from judge_assets import Assets
 from judge_episodes import Episode, Undone, receipt, words
-from rules import Rules, Steps, in_asset, payout_of
+from rules import Rules, Steps, in_asset, in_cents
 
 USUAL_BLOCKS, MOST_BLOCKS = 1, 5  # from the saving to the payout. A vote is in by the fourth tick, and the pages follow.
 RESUMES_S = 20  # from the return of the power
@@ -121,7 +121,7 @@ class Banking(Default):
         for c in (c for c in self.calls['Ledger/Move'] if c['got'].get('move', {}).get('withdrawal', {}).get('settled') and c['got']['move']['to'] == self.cast['payee'] and not in_asset(c)):
             w, o = c['got']['move']['withdrawal'], valid.get(c['ask']['id'])
             self.must('P2 P201 a valid withdrawal is paid in full to its recipient, and no other is paid',
-                      (w['stage'], payout_of(w)) == (('STAGE_PAID', dict(to=o['to'], amount=o['amount'])) if o else ('STAGE_REJECTED', None)), c)
+                      (w['stage'], in_cents(w.get('payout'))) == (('STAGE_PAID', dict(to=o['to'], amount=o['amount'])) if o else ('STAGE_REJECTED', None)), c)
         for e in self.events['paid']:
             fed = collections.Counter(x['move']['id'] for c in self.calls['Ledger/Feed'] for x in c['got']['events'] if x['kind'] == 'EVENT_KIND_PAYOUT')
             self.must('P2 P33 each is paid once, by the balance and by the feed', e['payee'] == 1 + sum(o['amount'] for o in valid.values()) and fed == collections.Counter(valid.keys()), e)

@@ -30,9 +30,9 @@ def place(cursor):
     return (*map(int, cursor.split('-')), END_OF_BLOCK)[:2]
 
 
-def payout_of(withdrawal):
-    """Without the sum in another asset, if that is 0. Earlier releases have no such field."""
-    return withdrawal.get('payout') and {k: v for k, v in withdrawal['payout'].items() if (k, v) != ('units', 0)}
+def in_cents(sums):
+    """A payout or a sale, without its sums in another asset if those are 0. Earlier releases have no such fields."""
+    return sums and {k: v for k, v in sums.items() if v or not k.endswith('units')}
 
 
 def in_asset(lookup): return 'asset' in lookup['got'].get('move', {})
