@@ -212,6 +212,8 @@ class OldImages(Default, episodes.Undone):
         self.record.event('veto', imaged=False, tokens=tokens())
         self.await_witnesses()
         self.lose_blocks('images, untold', kept, restore)
+        for o in u.unsettled[:]:  # The epoch of a lost withdrawal may never come, so each is looked up at once.
+            o.found['message']['epoch'] = 0
         thefts[0].join()
         until(lambda: self.liars.poll() is not None, 150)
         self.hear_the_liars()
