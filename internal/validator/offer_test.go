@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -165,6 +166,39 @@ func TestVotesOnACommittedEpochBeforeItHasTheHistory(t *testing.T) {
 		w.votingBlock(ends)
 		if b := w.votingBlock(ends); b.Outcome.Confirmed == nil {
 			w.Error("the epoch is not settled")
+		}
+	}, voting)
+}
+
+// The leader asks for pages as soon as it has the votes, and a seat that passes is not asked again until the next block.
+func TestProvesThePagesOfAnEpochBeforeItHasTheHistory(t *testing.T) {
+	play(t, func(w *world) {
+		w.othersAgree()
+		o, _ := w.options()
+		finish, ends := make(chan struct{}), map[uint64]chain.StateRoot{}
+		defer close(finish)
+		o.Log = slog.New(stallingLog{slog.DiscardHandler, "executed an epoch", finish})
+		w.start(o)
+		w.blocks(3)
+		w.votingBlock(ends)
+		first := w.closed.Epoch
+		proves := func(epoch uint64) bool {
+			synctest.Wait()
+			answer := w.Put(w.Context(), seatwire.Question{Move: chain.NameOf(chain.PayPage{Epoch: epoch})})[0]
+			if len(answer) == 0 {
+				return false
+			}
+			page, ok := chain.ReadMove(wire.NewReader(answer)).(chain.PayPage)
+			if !ok || trace.SealWithPage(0, page.Page, &page.Path) != ends[epoch] {
+				w.Fatalf("its page of epoch %d is wrong", epoch)
+			}
+			return true
+		}
+		if !proves(first) || proves(first+1) {
+			w.Error("it passes the pending epoch's page, or proves one of the open epoch")
+		}
+		if b := w.votingBlock(ends); b.Outcome.Confirmed == nil || !proves(first) {
+			w.Error("the epoch is not settled, or it then passes the page")
 		}
 	}, voting)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // answer is the seat's oracle. It reads only memory, and passes whatever it cannot answer truly at once.
@@ -27,7 +28,10 @@ func (v *Validator) answer(ctx context.Context, q seatwire.Question) seatwire.An
 
 	var move chain.Move
 	if q.Move.Kind == chain.KindPayPage {
-		move = held.page(agendaOf(news.Newest), q.Move)
+		a := agendaOf(news.Newest)
+		if move = held.page(a, q.Move); move == nil {
+			move = v.previewedPage(a, q.Move)
+		}
 	} else if t := held.truths[chain.EpochOf(q.Move.Node.Epoch)]; t != nil {
 		move = v.play(ctx, t, q.Move)
 	}
@@ -44,7 +48,15 @@ func (h holdings) page(a agenda, name chain.Name) chain.Move {
 	if a.Voting && a.pending(name.Node.Epoch) {
 		ok = end != nil
 	}
-	if !ok || name.Page >= chain.OutboxPages {
+	if !ok {
+		return nil
+	}
+	return pageOf(end.State, name)
+}
+
+// pageOf returns nil if no outbox has such a page.
+func pageOf(end *machine.State, name chain.Name) chain.Move {
+	if name.Page >= chain.OutboxPages {
 		return nil
 	}
 	page, path := end.Page(name.Page)

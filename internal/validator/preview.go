@@ -71,6 +71,20 @@ func (f *follower) previewVote() chain.Vote {
 	return p.vote(f.options.Seat.Chain)
 }
 
+// previewedPage proves a page of an epoch whose history is still being made, or returns nil. The seat has voted by then, so the leader asks at once, and only once in a round.
+func (v *Validator) previewedPage(a agenda, name chain.Name) chain.Move {
+	epoch := name.Node.Epoch
+	said, _ := a.inputs(epoch)
+	root, confirmed := a.end(epoch)
+	p := v.findPreview(func(p *preview) bool {
+		return a.pending(epoch) && p.inputs == said || confirmed && p.inbox.Epoch == epoch && p.end.Root() == root
+	})
+	if p == nil {
+		return nil
+	}
+	return pageOf(p.end, name)
+}
+
 // previewTime bounds the work on one preview. The history, and with it the claim, is delayed by no more.
 func previewTime(c chain.Constants) time.Duration { return time.Duration(c.BlockTime) / 2 }
 

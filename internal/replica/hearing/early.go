@@ -90,12 +90,17 @@ func (h *Hearer) askEarly(seats []*Seat) {
 	if len(provers) == 0 {
 		return
 	}
-	h.Random.Shuffle(len(provers), func(i, j int) { provers[i], provers[j] = provers[j], provers[i] })
-	slices.SortStableFunc(provers, func(a, b *Seat) int { return cmp.Compare(b.provedIn, a.provedIn) })
+	h.rankProvers(provers)
 	e.provedSince = max(e.provedSince, provers[0].provedIn+1)
 	for _, s := range provers[:min(len(provers), wanted)] {
 		s.turn.early, e.asked = shares[e.asked%len(shares)], e.asked+1
 	}
+}
+
+// rankProvers puts those seats first that have most recently proved a page, and equals in a random order.
+func (h *Hearer) rankProvers(seats []*Seat) {
+	h.Random.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	slices.SortStableFunc(seats, func(a, b *Seat) int { return cmp.Compare(b.provedIn, a.provedIn) })
 }
 
 // votedOn reports whether a line has brought a vote for the end of these pages.

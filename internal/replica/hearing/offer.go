@@ -89,14 +89,14 @@ func (h *Hearer) MakeOffer(o Offer, seats []*Seat) (_ Relay, wait bool) {
 		}
 	}
 	l.offering = nil
-	var direct [][]*Line
+	var direct []*Seat
 	relay, copies := Relay{Offer: o.Offer}, 0
 	for _, s := range seats {
 		if !slices.Contains(o.Electors, s.Owner) {
 			continue
 		}
 		if lines := s.freeLines(); len(lines) > 0 {
-			direct, copies = append(direct, lines), copies+len(lines)
+			direct, copies = append(direct, s), copies+len(lines)
 		} else {
 			relay.Owners = append(relay.Owners, s.Owner)
 		}
@@ -104,11 +104,11 @@ func (h *Hearer) MakeOffer(o Offer, seats []*Seat) (_ Relay, wait bool) {
 	if float64(copies*len(o.Packed)) > h.LinkRate*time.Duration(h.Constants.BlockTime).Seconds()/offerLinkParts {
 		return Relay{}, false
 	}
-	h.Random.Shuffle(len(direct), func(i, j int) { direct[i], direct[j] = direct[j], direct[i] })
-	for i, lines := range direct {
+	h.rankProvers(direct)
+	for i, s := range direct {
 		own := o.Offer
 		own.Pages = shareOfPages(o.Pages, i, len(direct))
-		for _, line := range lines {
+		for _, line := range s.freeLines() {
 			line.reply = owedReply{true, len(own.Pages), &own}
 		}
 	}

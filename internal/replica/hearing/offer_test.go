@@ -161,3 +161,25 @@ func TestEarlyPagesAreAlsoAskedOfSeatsWhoseHistoriesComeLater(t *testing.T) {
 		t.Errorf("the second seat's share is %v", late.seat.turn.early)
 	}
 }
+
+// A page that misses its appendix is paid later than if there had been no offer, so seats that vote and pass must not crowd out one that proves.
+func TestAnOffersPageIsAskedOfTheSeatThatLastProvedOne(t *testing.T) {
+	b := leading(t, votingList())
+	prover, electors := b.connect(honest, truth), []chain.Key{honest}
+	prover.seat.provedIn = 1
+	lines := []*Line{prover}
+	for i := range 3 * mostProvers {
+		s := &Seat{Owner: chain.Key{'p', byte(i)}}
+		s.lines = []*Line{{seat: s, hasBacked: true}}
+		b.seats, electors, lines = append(b.seats, s), append(electors, s.Owner), append(lines, s.lines[0])
+	}
+	for n := range 20 {
+		b.MakeOffer(offerTo(electors...), b.seats)
+		if o := prover.TakeOffer(); o == nil || len(o.Pages) != 1 {
+			t.Fatalf("in offer %d it is sent %+v", n, o)
+		}
+		for _, l := range lines {
+			b.must(b.Reply(l, nil))
+		}
+	}
+}
