@@ -162,7 +162,7 @@ func TestEarlyPagesAreAlsoAskedOfSeatsWhoseHistoriesComeLater(t *testing.T) {
 	}
 }
 
-// A page that misses its appendix is paid later than if there had been no offer, so seats that vote and pass must not crowd out one that proves.
+// A page that misses its appendix is paid a block later, so seats that vote and pass must not crowd out one that proves.
 func TestAnOffersPageIsAskedOfTheSeatThatLastProvedOne(t *testing.T) {
 	b := leading(t, votingList())
 	prover, electors := b.connect(honest, truth), []chain.Key{honest}
