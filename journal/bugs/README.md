@@ -728,3 +728,5 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3762](../attacking-assets.md#what-did-not-hold): the example issuer minted every lock again under a new key.
 - [3763](../attacking-assets.md#what-did-not-hold): a new watcher vouched for assets whose escrows it had not seen.
 - [3764](../attacking-assets.md#what-did-not-hold): every feed failed once a block that had settled its own epoch was pruned.
+- [3840](../outside-check-on-offers.md#bugs-3840-and-3841-most-withdrawals-took-two-blocks): an offer's pages were asked of seats that never prove one.
+- [3841](../outside-check-on-offers.md#bugs-3840-and-3841-most-withdrawals-took-two-blocks): a validator that had voted passed the epoch's pages until it had the history.
