@@ -85,6 +85,11 @@ This is an ordinary wipe, and not the worst. The state was the genesis, which pa
 
 **It missed two limits:** its worst minute had 9,614 moves a second, and a p99 of 6.3 s. Four of its 30 minutes missed. I had raised the drill's priority and thought that enough, but other programs kept the leader from a core for 319 s. It has not been played on free cores, and `sustained` has not been played whole.
 
+I started `sustained` in the same way, saw that it would be starved too, and stopped it after a minute. Later, at `db93b4f0`, it ran for 12 minutes on 24 cores of its own, without its floor on the number paid.
+It saved 14.5 million moves, at 20,163 a second in the worst minute, with no gap over 2.03 s and no violation. **Its worst minute's p99 to be saved was 3.25 s, and not 3.** Withdrawals waited 3.4 s at the median and 5.3 s at the p99. I have not traced the slow minute.
+
+On the same build `broken-seats` and its counterweight `outvote` both passed whole, on eight cores of their own. [The results](../docs/results.md#the-default-chain) have their figures.
+
 ## Against the last release, by turns
 
 `fb3032d8` and `36ce4e36` took three turns each on 32 quiet AMD EPYC cores. Each drill had a new seed, 3 million accounts, one real validator and 199 stand-ins on loopback, and 30 s of withdrawals with `zipf = 1.1`. The checker passed all twelve.
