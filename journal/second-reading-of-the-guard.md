@@ -34,7 +34,7 @@ At the 1.12 MB a second that `kestrel params` assumes, the download takes 24 s m
 | `TestANewChainsRecoveryAndExodus` | Edition 5's figures | Exact as before. Edition 4's are unchanged. |
 | the marked test of bug 3522 | Replaced, with the fix | The answer is now worked out once, at the announcement. |
 | `guard-slows` | Its floor fell from 15 to 12.5 MiB after a run gave 13.08, and its holdout became a silent seat | The floor only shows that the bucket of 12 MiB ran dry, as 12.5 still does. The limits on the rate are unchanged. |
-| `at-once` | After a run missed a p99 of 4.7 s, it allows a maximum of 6.8 s for 13 s, and then a p99 of 4.5 s | **Weaker than its first draft,** which never passed. The 6.8 s was fitted to a run, so it records what two vain waits cost, and shows no promise kept. Not changed here. |
+| `at-once` | After a run missed a p99 of 4.7 s, it allows a maximum of 6.8 s for 13 s, and then a p99 of 4.5 s | **Weaker than its first draft,** which never passed. The 6.8 s was fitted to a run, so it records what two vain waits cost, and shows no promise kept. The first limit has since been restored, and the miss is among [the missed figures](../docs/results.md#missed-figures). |
 | the stand-ins of `broken-seats-small` | Their conduct goes by the time of an epoch's offer | As strict. The limits are unchanged, and lag still runs from the commit. |
 | `sustained-small`, `assets-small` | Limits added, and a floor of 1 replaced by 380 | Stricter. |
 | the kernel's differential test | It skips the model's cells that stand for holdings | The old model had no such cells. The rest is compared as before. |
