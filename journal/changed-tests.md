@@ -839,3 +839,11 @@ The golden tests that amend a chain spend their time in the notice and in severa
 `TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition` failed in its new last part, for three mistakes of its own. It expected an hourly chain of `fb3032d8` to have edition 4, where that has 0.
 It expected `propose` to refuse a short window that it now lengthens, so it now checks both that and the refusal of a short one that is typed. And it left out the runbook's step in which a provider approves the new terms.
 Its limit for a hang went from 8 to 15 minutes, since it takes 3 on three cores.
+
+## Tests that failed now and then
+
+[Their entry](tests-that-failed-now-and-then.md) has the causes.
+
+| test | change |
+|---|---|
+| `TestADiskThatHangsLeavesThePortOpen` | Its 100 calls of each kind had come to outnumber the port's places. The callers' own host now checks beside 90 of each kind, which is 3,960, and a second host beside 100. |

@@ -26,8 +26,12 @@ func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) 
 		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1, "name": "genesis.json",
 		"AttestRequest": daemontest.Samples{"id": withdrawal.String()},
 		"PartRequest":   daemontest.Samples{"hash": withdrawal.String()},
-	}, "/", "/readyz", "/explorer/overview", "/explorer/game?epoch=1", "/explorer/search?q="+withdrawal.String())
+	}, pagesAbout(withdrawal)...)
 	return addr
+}
+
+func pagesAbout(withdrawal chain.MoveID) []string {
+	return []string{"/", "/readyz", "/explorer/overview", "/explorer/game?epoch=1", "/explorer/search?q=" + withdrawal.String()}
 }
 
 func TestNoProcedureWaitsInsideItsTurnWhileTheLedgerIsStopped(t *testing.T) {
@@ -52,11 +56,17 @@ func hangWhileLocked(disk vfs.FS, lock *gate) vfs.FS {
 	}))
 }
 
+// The port has 4,096 places. A host whose own calls take them all may be turned away, whatever the disk does, but no other host may.
 func TestADiskThatHangsLeavesThePortOpen(t *testing.T) {
-	simulate(t, testADiskThatHangsLeavesThePortOpen)
+	simulateCase(t, "to the host whose calls nearly fill it", func(t *testing.T) {
+		kinds := len(daemontest.Procedures(t)) + len(pagesAbout(chain.MoveID{}))
+		expectOpenBesideAHungDisk(t, 4000/kinds, "client")
+	})
+	simulateCase(t, "to another host when the calls outnumber its places", func(t *testing.T) { expectOpenBesideAHungDisk(t, 100, "monitor") })
 }
 
-func testADiskThatHangsLeavesThePortOpen(t *testing.T) {
+// expectOpenBesideAHungDisk has the host "client" make so many calls of each kind, while some host checks the replica's health.
+func expectOpenBesideAHungDisk(t *testing.T, calls int, host string) {
 	c := startCluster(t, 1, testConstants())
 	m := c.members[0]
 	receipt, err := c.dial().Send(c.ctx, secret(1), chain.Withdraw{To: account(1), Amount: 1})
@@ -69,11 +79,12 @@ func testADiskThatHangsLeavesThePortOpen(t *testing.T) {
 	m.hung.Lock()
 	mend := sync.OnceFunc(m.hung.Unlock)
 	defer mend()
-	addr := c.callEverything(m, 100, receipt.ID)
+	addr := c.callEverything(m, calls, receipt.ID)
+	checker := daemontest.Stranger{Env: c.network.machine(host)}
 	for range 10 {
 		time.Sleep(100 * time.Millisecond)
-		c.stranger().Get(t, addr, "/healthz")
-		c.stranger().Get(t, addr, "/metrics")
+		checker.Get(t, addr, "/healthz")
+		checker.Get(t, addr, "/metrics")
 	}
 	mend()
 	w, err := c.dial().Withdrawal(c.ctx, receipt.ID)

@@ -56,7 +56,7 @@ func (s Stranger) CallEveryProcedure(t testing.TB, addr string, calls int, sampl
 	for _, page := range pages {
 		call(http.MethodGet, page, "", nil)
 	}
-	for _, m := range procedures(t) {
+	for _, m := range Procedures(t) {
 		path, body := "/"+string(m.Parent().FullName())+"/"+string(m.Name()), samples.request(m.Input())
 		if m.IsStreamingServer() || m.IsStreamingClient() {
 			call(http.MethodPost, path, "application/connect+json", append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...))
@@ -66,7 +66,8 @@ func (s Stranger) CallEveryProcedure(t testing.TB, addr string, calls int, sampl
 	}
 }
 
-func procedures(t testing.TB) (all []protoreflect.MethodDescriptor) {
+// Procedures lists all that the API has.
+func Procedures(t testing.TB) (all []protoreflect.MethodDescriptor) {
 	protoregistry.GlobalFiles.RangeFilesByPackage("kestrel.v1", func(file protoreflect.FileDescriptor) bool {
 		for i := range file.Services().Len() {
 			for j := range file.Services().Get(i).Methods().Len() {
