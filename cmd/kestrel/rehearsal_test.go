@@ -21,6 +21,12 @@ func TestAChainForRealMoneyIsRehearsedOnOneMachineWithItsBeacon(t *testing.T) {
 	const metrics = `curl -s ${KESTREL_REPLICAS%%,*}/metrics`
 	term.run(`until [[ $(` + metrics + `) == *'defence_off{defence="beacons"} 0'* ]]; do sleep 0.1; done`)
 	term.run(`until curl -sf ${KESTREL_REPLICAS%%,*}/readyz; do sleep 0.1; done`)
+
+	// An idle chain ticks without a round, so there must be a withdrawal to wait for (bug 3980).
+	const ticks = `$(` + metrics + ` | awk '/^kestrel_ledger_height /{n+=$2} /^kestrel_ledger_tickless_blocks_total /{n-=$2} END{print n}')`
+	term.run("$kestrel withdraw 25.00 --key cluster/treasury.key")
+	term.run(`before=` + ticks + `; until (( ` + ticks + ` > before + 3 )); do sleep 0.1; done`)
+
 	stopBeacon()
 	term.run(`until [[ $(` + metrics + `) == *'defence_off{defence="beacons"} 1'* ]]; do sleep 0.1; done`)
 	term.run(awaitReadyz("no block can be a tick"))

@@ -66,9 +66,10 @@ func withBeacons(v Verdict, beacons []reading) Verdict {
 	return v
 }
 
-// rehearsed takes the readings of the beacons, and lets one on loopback stand for a distant one if the replica may do without any.
+// readBeacons takes the readings of the beacons, and lets one on loopback stand for a distant one if the replica may do without any.
 // So an operator can rehearse on one machine. Such a beacon shows no flood, but it must still echo.
-func (p *Prober) rehearsed(beacons []reading) []reading {
+func (p *Prober) readBeacons(trip func(*tally) time.Duration) []reading {
+	beacons := readBy(p.beacons, trip)
 	for i, address := range p.Beacons {
 		host, _, _ := net.SplitHostPort(address) // CheckBeacons has seen it.
 		if p.WithoutUplink && client.IsLoopback(host) {
@@ -183,7 +184,7 @@ func (p *Prober) keepFinding(ctx context.Context, beacon *peer) {
 // reportBeacons says so if some beacon is of no use, so that a spare which has died is noticed before it is needed.
 func (p *Prober) reportBeacons() {
 	var faults []error
-	for i, b := range p.rehearsed(readAll(p.beacons, time.Now())) {
+	for i, b := range p.readBeacons(tripAt(time.Now())) {
 		switch {
 		case b.near:
 			faults = append(faults, fmt.Errorf("the beacon %s has echoed within 2 ms, so it may share the uplink", p.Beacons[i]))

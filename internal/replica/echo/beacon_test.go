@@ -61,6 +61,28 @@ func TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes(t *testin
 	}
 }
 
+func TestARehearsalsClockRunsJustWhileItsBeaconOnLoopbackEchoes(t *testing.T) { // bug 3980
+	const near = ms / 2
+	for name, c := range map[string]struct {
+		without bool
+		beacon  string
+		trip    time.Duration
+		runs    bool
+	}{
+		"it echoes":                   {true, "127.0.0.1:7711", near, true},
+		"it is stopped":               {true, "127.0.0.1:7711", never, false},
+		"the uplink is not waived":    {false, "127.0.0.1:7711", near, false},
+		"it is near, on another host": {true, "192.0.2.1:7711", near, false},
+	} {
+		p, now := probed(Config{WithoutUplink: c.without}, []time.Duration{near, near, near, near}, c.trip)
+		p.Beacons[0] = c.beacon
+		advice, pace := new(Recall).Look(p, now), p.verdictAt(now).Pace
+		if advice.Stand == c.runs || pace > 0 != c.runs {
+			t.Errorf("%s: the pace is %v, and the advice %+v", name, pace, advice)
+		}
+	}
+}
+
 // Nothing that a replica sees makes its chain a trial: not its own address, nor where its peers and its seats are (bug 112).
 func TestNoAddressExcusesALedgerFromNamingABeacon(t *testing.T) {
 	for _, host := range []string{"10.77.0.6", "100.64.0.1", "198.18.0.1", "fd77::6", "fe80::6", "2001:db8::6", "11.0.0.6", "2a00::6"} {

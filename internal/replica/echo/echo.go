@@ -131,7 +131,7 @@ func (p *Prober) Verdict() Verdict {
 }
 
 func (p *Prober) verdictAt(now time.Time) Verdict {
-	v := p.verdictBy(func(t *tally) time.Duration { return t.trip(now) })
+	v := p.verdictBy(tripAt(now))
 	v.sparse = p.idleness.sparse(now)
 	return v
 }
@@ -143,7 +143,7 @@ func (p *Prober) verdictBy(trip func(*tally) time.Duration) Verdict {
 	case exit != nil && exit.Disputed:
 		v.Pace, v.Lacks = 0, errTwoWaysIn
 	case len(p.beacons) > 0:
-		v = withBeacons(v, p.rehearsed(readBy(p.beacons, trip)))
+		v = withBeacons(v, p.readBeacons(trip))
 	case p.needsBeacon():
 		v.Pace, v.Lacks = 0, ErrNoBeacon
 	}
@@ -156,8 +156,8 @@ type reading struct {
 	near bool
 }
 
-func readAll(peers []*peer, now time.Time) []reading {
-	return readBy(peers, func(t *tally) time.Duration { return t.trip(now) })
+func tripAt(now time.Time) func(*tally) time.Duration {
+	return func(t *tally) time.Duration { return t.trip(now) }
 }
 
 // readBy calls trip with each peer's lock held.

@@ -130,7 +130,7 @@ func (p *Prober) shows(sound func(*tally) bool) bool {
 	}
 	v := judgePeers(readBy(p.peers, trip))
 	if len(p.beacons) > 0 {
-		v = withBeacons(v, readBy(p.beacons, trip))
+		v = withBeacons(v, p.readBeacons(trip))
 	}
 	return v.Pace > 0
 }

@@ -59,7 +59,7 @@ func thinLink(rate float64) func(at time.Duration) time.Duration {
 	}
 }
 
-func paceAt(p *Prober, now time.Time) float64 { return judgePeers(readAll(p.peers, now)).Pace }
+func paceAt(p *Prober, now time.Time) float64 { return judgePeers(readBy(p.peers, tripAt(now))).Pace }
 
 // A link carries one such flow, or eight: the probes of four replicas, and the echoes of its own to them.
 func TestFollowersOnThinLinksAreSparedAndCostNoTick(t *testing.T) {
