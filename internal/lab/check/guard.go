@@ -27,6 +27,8 @@ type rolling struct {
 	lacking uint64 // The guard's bucket lacked so much when the block began,
 	begun   uint64 // and the open epoch then had this weight.
 
+	heldInDrain uint64 // The block may not take so many places.
+
 	// These are as the move that is being applied found them.
 	found         burden
 	foundTokens   uint64
@@ -105,7 +107,25 @@ func (m *model) refillGuard() {
 	room := less(commonGuard, load)
 	tokens := less(fullBucket, m.lacking+weight-m.begun) + min(64*bitsInMiB/m.Window, roundUp(room, 64))
 	m.lacking, m.begun = fullBucket-min(max(tokens, less(fullBucket, load)), fullBucket, room), m.open.weight
+	m.heldInDrain = m.placesToHold()
 	m.beginMove() // A notice asks whether the next block has room for a withdrawal.
+}
+
+// placesToHold is "Places in a drain".
+func (m *model) placesToHold() uint64 {
+	closed := m.open.epoch - 1
+	if !m.terms.drained(m.open.epoch) || m.recorded == closed {
+		return 0
+	}
+	v := m.played().Window
+	u := roundUp(v, 3)
+	h := u
+	if m.confirmed < closed && m.height-m.outboxes[m.confirmed].closed >= v/30 {
+		h += less(v, m.ticks-m.ticksAtClose)
+	}
+	c := m.EpochMessages() - m.EpochBlocks*m.PlacesReserve()
+	p := less(m.EpochMessages(), uint64(len(m.open.chunks))+max(less(m.scheduledClose(), m.height), 1)*m.PlacesReserve())
+	return min(c*h/(v+u), p*(h-1)/h)
 }
 
 func (m *model) letGo() {

@@ -318,8 +318,8 @@ func (m *model) roomFor(message chain.Message) *breach {
 		keptPlaces = reservedBlocks * m.PlacesReserve()
 	}
 	switch {
-	case uint64(len(m.open.chunks))+keptPlaces >= m.EpochMessages():
-		return broke(Overfull, "the epoch has no place for it, beside the %d that are kept for withdrawals", keptPlaces)
+	case uint64(len(m.open.chunks))+keptPlaces+m.heldInDrain >= m.EpochMessages():
+		return broke(Overfull, "the epoch has no place for it, beside the %d that are kept for withdrawals and %d for a drain", keptPlaces, m.heldInDrain)
 	case m.open.steps+allowance+reservedBlocks*m.BlockReserve() > m.EpochSteps():
 		return broke(Overfull, "it brings the epoch's steps to %d, with the reserve of %d blocks still to keep",
 			m.open.steps+allowance, reservedBlocks)

@@ -11,6 +11,7 @@ import (
 // The limits of which only the leader's pool, or the disks, can tell.
 const (
 	shortDisks ledger.Limit = "disk"
+	pacedDrain ledger.Limit = "amendment"
 	fullBlocks ledger.Limit = "block"
 	noFuel     ledger.Limit = "fuel"
 )
@@ -18,7 +19,7 @@ const (
 // Limits lists every name that a limit can have.
 func Limits() []ledger.Limit {
 	return []ledger.Limit{
-		ledger.GuardFull, ledger.EpochFull, ledger.GuardRate, ledger.GuardCalls, ledger.EpochDeposits, shortDisks, fullBlocks, noFuel,
+		ledger.GuardFull, ledger.EpochFull, ledger.GuardRate, ledger.GuardCalls, ledger.EpochDeposits, shortDisks, pacedDrain, fullBlocks, noFuel,
 	}
 }
 
@@ -31,6 +32,8 @@ func (f View) Limit(l *ledger.Ledger, going rates.Rates, rationed bool) *api.Lim
 	case name != ledger.NoLimit:
 	case going.Slot > 0 && rationed:
 		name = shortDisks
+	case going.Slot > 0 && l.Paced():
+		name = pacedDrain
 	case going.Slot > 0:
 		name = fullBlocks
 	case going.CallUnit > 0:
@@ -66,6 +69,9 @@ func (f View) explain(name ledger.Limit, l *ledger.Ledger) (why string, until ui
 		return fmt.Sprintf("Epoch %d has all the deposits that it may. Others wait, whatever their tips, until it closes.", f.Open.Number), f.nextClose()
 	case shortDisks:
 		return "The replicas' disks are short of room, so moves are rationed or refused until their operators make more.", 0
+	case pacedDrain:
+		return fmt.Sprintf("Epoch %d is the first of an amendment's terms, and its places must last until all earlier epochs are paid and recorded. "+
+			"Each block takes the highest bids, until traffic falls or that epoch closes.", f.Open.Number), f.endOfDrain()
 	case fullBlocks:
 		return "Blocks are full. Each takes the highest bids, until traffic falls.", 0
 	default:
@@ -90,6 +96,18 @@ func (f View) nextRecord(l *ledger.Ledger) uint64 {
 		at = max(at, recorded.RecordedAt+f.constants.Window+1)
 	}
 	return at
+}
+
+// endOfDrain is when the epoch before the open one is expected to be recorded. It is 0 if that is delayed.
+func (f View) endOfDrain() uint64 {
+	paid := f.last.PaidAt
+	if paid == 0 {
+		paid = f.Outlook(f.last, f.last.ClosedAt, 0).Expected
+	}
+	if paid == 0 || paid+usualPayoutBlocks <= f.Head.Height {
+		return 0
+	}
+	return paid + usualPayoutBlocks
 }
 
 // nextClose is 0 if a count of epochs or a change of terms holds the close up.

@@ -84,7 +84,7 @@ func (f *filling[T]) serveAll() {
 	sure := min(half, int(c.BlockReserve()/abi.BasicAllowance+1)/2)
 	most := max(sure, u.mostFree(c))
 	messages, _ := f.ledger.Room()
-	if f.ledger.Limit() == ledger.GuardRate { // Bidders would use up the guard's room long before their half of the slots.
+	if f.ledger.Limit() == ledger.GuardRate || f.ledger.Paced() { // Bidders would use up that room long before their half of the slots.
 		sure = max(sure, min(half, most, int(messages)/2))
 	}
 	f.serveQuotedFirst(min(f.room()-min(half, most, free.len()), int(messages)-min(sure, free.len()), u.ration.Paid/2))

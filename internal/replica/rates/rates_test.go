@@ -1,6 +1,7 @@
 package rates_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -15,6 +16,8 @@ import (
 
 const accounts = 2000
 
+var authority = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
 // market is a real ledger and pool. Each move comes from another account.
 type market struct {
 	t rapid.TB
@@ -26,7 +29,7 @@ type market struct {
 func key(i int) chain.Key { return chain.Key{'k', byte(i), byte(i >> 8)} }
 
 func newMarket(t rapid.TB, change func(*chain.Constants)) *market {
-	g := &genesis.Genesis{Constants: chain.Reference()}
+	g := &genesis.Genesis{Constants: chain.Reference(), Authority: chain.KeyOf(authority)}
 	g.Constants.BlockMoves, g.Constants.LaneMoves = 16, 8
 	change(&g.Constants)
 	for i := range accounts {

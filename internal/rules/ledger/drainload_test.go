@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // A validator that is wiped during a drain starts from the recorded state, and needs the old terms' epochs as well as the open one.
@@ -46,10 +45,10 @@ func TestTheGuardCountsTheOldTermsEpochsWhileTheOpenOneDrains(t *testing.T) { //
 }
 
 // The epoch that drains cannot close for as long as a seat holds out, and has only so many places.
-func TestAnAmendmentBesideAHoldoutOnlySlowsTraffic(t *testing.T) {
+func TestAnAmendmentBesideAHoldoutOnlySlowsTraffic(t *testing.T) { // bug 3782
 	c := chain.ReferenceContinuous()
 	c.Bond, c.UnbondBlocks = bond, 1
-	bug, w := known.Bug(t, 3782), newWorld(t, c)
+	w := newWorld(t, c)
 	w.expect(chain.OK, stranger, w.amendment(w.proposal(func(t *chain.Terms) { t.Constants.Seats++ }), authority))
 	w.until(func(o *chain.Outcome) bool { return o.Amended.NoticeLeft == 0 })
 	w.closeOne()
@@ -57,10 +56,63 @@ func TestAnAmendmentBesideAHoldoutOnlySlowsTraffic(t *testing.T) {
 	for block := range c.Window {
 		room := w.RoomForTransfers()
 		if room < least {
-			bug.Errorf("%d blocks after the switch there is room for %d transfers", block, room)
-			return
+			t.Fatalf("%d blocks after the switch there is room for %d transfers", block, room)
 		}
 		w.Fill(0, uint32(min(room, offered)))
 		w.Draft(0).Keep()
+	}
+}
+
+// atTheSwitch is traffic of the mix whose next close enacts more seats.
+func atTheSwitch(t *testing.T, holdout bool) *traffic {
+	c := chain.ReferenceContinuous().WithKernel()
+	c.Bond, c.UnbondBlocks = bond, 1
+	x := &traffic{world: newWorld(t, c), holdout: holdout, uploadBlocks: 10, mix: mixOf(1 << 16)}
+	x.expect(chain.OK, stranger, x.amendment(x.proposal(func(t *chain.Terms) { t.Constants.Seats++ }), authority))
+	x.until(func(o *chain.Outcome) bool { return o.Amended.NoticeLeft == 0 })
+	x.closeOne()
+	return x
+}
+
+func TestADrainAdmitsTheMixEvenlyUntilItEnds(t *testing.T) {
+	const offered = 20_000 // in a block
+	for name, row := range map[string]struct {
+		holdout             bool
+		uploadBlocks, least int
+	}{
+		"when all vote":    {false, 35, offered},
+		"beside a holdout": {true, 35, 2000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x := atTheSwitch(t, row.holdout)
+			x.uploadBlocks = uint64(row.uploadBlocks)
+			began := x.Height()
+			for x.ChangesGame(x.OpenEpoch()) {
+				if saved := x.block(offered); saved < row.least {
+					t.Fatalf("block %d of the drain saved %d", x.Height()-began, saved)
+				}
+			}
+			if lasted := x.Height() - began; lasted < x.uploadBlocks || row.holdout != (lasted > x.Constants().Window) {
+				t.Errorf("the drain lasted %d blocks", lasted)
+			}
+		})
+	}
+}
+
+func TestADrainThatOutlastsItsWindowKeepsRoomForEveryKindOfMove(t *testing.T) {
+	x := atTheSwitch(t, true)
+	c := x.Constants()
+	for block := range c.Bounds().RequestBound {
+		transfers := x.RoomForTransfers()
+		withdrawals, _ := x.Room()
+		if transfers == 0 || x.Paced() && withdrawals != transfers+c.ReservedWithdrawals {
+			t.Fatalf("%d blocks after the switch there is room for %d transfers and %d withdrawals", block, transfers, withdrawals)
+		}
+		if x.reload(); x.RoomForTransfers() != transfers {
+			t.Fatalf("after a restart there is room for %d transfers, and not %d", x.RoomForTransfers(), transfers)
+		}
+		x.Fill(uint32(c.ReservedWithdrawals), uint32(min(transfers, 20_000)))
+		x.Draft(0).Keep()
 	}
 }

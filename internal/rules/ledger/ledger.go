@@ -63,6 +63,8 @@ type counters struct {
 	kernelCounters
 	constants chain.Constants // those of the open epoch
 	backlog   load            // of the closed epochs that are not recorded
+
+	heldPlaces uint64 // See holdPlaces.
 }
 
 // Totals is the cents that belongs to no account.

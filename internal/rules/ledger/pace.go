@@ -38,6 +38,7 @@ func (d *Draft) keepPace() {
 	if l.sumBacklog(); l.constants.Rolling() {
 		l.refillGuard()
 	}
+	l.holdPlaces(d.height)
 	if !c.Continuous() {
 		l.pace = l.hourlyPace()
 		return

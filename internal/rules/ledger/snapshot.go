@@ -216,6 +216,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next.sumDeposits()
 	next.recallFeeRise()
 	next.sumBacklog()
+	next.holdPlaces(next.Height())
 	next.regrow()
 	next.linkAll()
 	return next, nil
