@@ -26,13 +26,13 @@ By arithmetic, 109 MiB make the slowest recovery 241 s of its 240, and slow bloc
 
 Bytes do not cover an older edition's execution, but that overlaps the new epoch's download. This case was only estimated, at 238 s from edition 4. The checker's rule was changed with the ledger's, and by the same hand.
 
-## A drain runs out of places (bug 3782, open)
+## A drain runs out of places (bug 3782)
 
 The same plays showed a worst minute of **256 moves a second,** even with only 10,000 offered and no stall. An epoch that drains cannot close until the window is over, and has 1.19 million places, which last 60 blocks.
 After that it has only the 512 that each block's reserve gives back. Withdrawals keep those, and `Rates` names the limit `epoch`. Older editions' guards stopped traffic sooner, so it never showed.
 
 Handing the places out evenly would give about 1,700 a second, but would slow every amendment, even when all seats vote. Keeping half of them back would give about 700. Both are by arithmetic, and neither was built.
-The cause is that only one epoch may wait for the switch. Letting several close with no game would remove it, and needs the proofs of the pipeline again.
+The cause is that only one epoch may wait for the switch. Letting several close with no game would remove it, and needs the proofs of the pipeline again. [The places are now paced](pacing-a-drain.md).
 
 ## Idle probes and the bound (bug 3781)
 

@@ -22,4 +22,6 @@ func (l *Ledger) holdPlaces(height uint64) {
 }
 
 // Paced reports whether the places that a draining epoch holds back keep the next block from being full. No rule reads it.
-func (l *Ledger) Paced() bool { return l.heldPlaces > 0 && l.RoomForTransfers() < l.constants.BlockMoves }
+func (l *Ledger) Paced() bool {
+	return l.heldPlaces > 0 && l.RoomForTransfers() < l.constants.BlockMoves
+}
