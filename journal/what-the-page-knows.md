@@ -26,7 +26,7 @@ The account is now compared by the height of its own answer. It had been given t
 
 A second payment to a new address now leaves out the price of the account, and waits in the page until the first is decided. If the first fails, the second is refused, and offers the higher price. Sent side by side, the second could have reached a block first.
 
-An equal move that another tab made, or this one before a reload, draws a warning for a day (3033). With no limit, a monthly rent would draw one every month. The day is a judgement, and was not measured.
+An equal move that another tab made, or this one before a reload, draws a warning for a day (3033). With no limit, a monthly rent would draw one every month. The day is a judgement, and was not measured. It [later became 30 days](one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002), as in the command.
 
 ## The client lists what it takes
 

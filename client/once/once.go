@@ -17,15 +17,15 @@ type Facts struct {
 	Forgotten bool `json:"forgotten"`
 	// OddName says that no new payment may have the name.
 	OddName bool `json:"oddName"`
+	Kept    Kept `json:"kept"`
+	CanAsk  bool `json:"canAsk"` // The user is there to answer a question.
 
-	// The other facts arise only for the command, which keeps orders in files and may replace a payment that has failed.
+	// The other facts arise only for the command, which may replace a payment that has failed.
 
-	Kept      Kept `json:"kept"`
 	Goal      Goal `json:"goal"`
 	LastTry   bool `json:"lastTry"`   // The name has no reference left for a replacement.
 	OldAmount bool `json:"oldAmount"` // The amount was copied from the saved move, which was then thought to stand.
 	Anew      bool `json:"anew"`      // The user has asked for a new payment.
-	CanAsk    bool `json:"canAsk"`    // The user is there to answer a question.
 }
 
 // Saved is a move that the ledger has.

@@ -69,3 +69,35 @@ func TestTheWalletCallsAnApplicationOnceAndShowsItsAllowance(t *testing.T) {
 	b.visit(site + "/#/find/" + term.run(`kestrel feed --json | jq -r 'select(.move.kind == "call").move.id'`))
 	b.see(`Result\s+3`, "Fuel used")
 }
+
+func TestTheWalletAsksBeforeItRepeatsACallAfterAReload(t *testing.T) { // bug 4001
+	program := needs.Program(t, "chromium")
+	needs.Program(t, appbuild.Compiler)
+	term := startKernel(t)
+	app := term.run(`kestrel app new tickets.c >/dev/null && kestrel app build tickets.c >/dev/null && kestrel app deploy tickets.app --cells 0 --json | jq -r .id`)
+	b := openBrowser(term, program)
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/wallet")
+	b.loadTreasuryHolding(term, `1,000,000\.00`)
+	typeCall := func() {
+		b.press("#calling summary")
+		for field, text := range map[string]string{"#app": app, "#words": "3", "#limit": "6"} {
+			b.do(chromedp.SendKeys(chromedp.CSS(field), text))
+		}
+		b.see(`You would pay \$6\.00`)
+	}
+	typeCall()
+	b.pressEnabled("#call-sign")
+	b.pressEnabled("#confirm")
+	b.see(`999,994\.00`, `−\$6\.00 in Kestrel`)
+
+	b.do(chromedp.Reload())
+	b.see(`999,994\.00`)
+	typeCall()
+	b.holds(`document.querySelector('#call-sign').disabled`)
+	b.see("would pay twice")
+	b.press("#call [name=anyway]")
+	b.shoot("call-repeated")
+	b.pressEnabled("#call-sign")
+	b.pressEnabled("#confirm")
+	b.see(`999,988\.00`)
+}

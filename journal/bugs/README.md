@@ -730,3 +730,6 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3764](../attacking-assets.md#what-did-not-hold): every feed failed once a block that had settled its own epoch was pruned.
 - [3840](../outside-check-on-offers.md#bugs-3840-and-3841-most-withdrawals-took-two-blocks): an offer's pages were asked of seats that never prove one.
 - [3841](../outside-check-on-offers.md#bugs-3840-and-3841-most-withdrawals-took-two-blocks): a validator that had voted passed the epoch's pages until it had the history.
+- [4000](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): the wallet page did not ask about an equal move that was over a day old, or too old to tell.
+- [4001](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): the wallet page repeated a call with no warning.
+- [4002](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): TypeScript's payout paid a forgotten row again if its first try was at height 0.

@@ -272,7 +272,7 @@ export class Client {
     const status = await this.ledger.status({}, options);
     const [made] = await findPayments(this.ledger, sender, [references], options);
     // The ledger itself answers an order whose name is paid or taken, so only an odd name stops here.
-    if (references.length > 0 && decide({ saved: made && [{}], oddName: !isPlainName(options.reference!) }).why === 'odd')
+    if (references.length > 0 && decide({ named: true, saved: made && [{}], oddName: !isPlainName(options.reference!) }).why === 'odd')
       throw new RangeError("a new payment's name may have only letters, digits, punctuation, symbols and inner spaces");
     const order = Order.at(status, sender, move, made?.reference ?? references[0]);
     return made ? order.retrying({ expiry: made.expiry }) : order;

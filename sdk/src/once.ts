@@ -1,9 +1,14 @@
-// Whether a named payment is sent, reported as made, or stopped. This is the part of Go's client/once that a client needs
-// which replaces no payment. The cases in client/testdata/once.json hold the two to one decision.
+// Whether a payment is sent, reported as made, or stopped. This is the part of Go's client/once that a payer needs
+// who replaces no payment. The cases in client/testdata/once.json hold the two to one decision.
 
-/** What a payer knows about one name. */
+/** What a payer knows about one payment. */
 export interface Facts {
-  /** The move that the name means, if the ledger has one. It `differs` if it is not the payment that is asked for. */
+  /** The user has named the payment. */
+  named: boolean;
+  /**
+   * For a name, the move that it means, which `differs` if it is not the payment that is asked for.
+   * Otherwise the equal payments that the user may not know of.
+   */
   saved?: { differs?: boolean }[];
   /** The payer knows of an earlier try. */
   tried?: boolean;
@@ -11,17 +16,27 @@ export interface Facts {
   forgotten?: boolean;
   /** No new payment may have the name. */
   oddName?: boolean;
+  /** The payer has an earlier try's order, and could send it again. */
+  kept?: 'due';
+  /** The user is there to answer a question. */
+  canAsk?: boolean;
 }
 
-export type Decision =
-  | { action: 'send'; order: 'next'; why?: never }
-  | { action: 'report'; why?: never }
-  | { action: 'stop'; why: 'taken' | 'maybePaid' | 'odd' };
+export interface Decision {
+  /** `confirm` is to send once the user has said yes. `dropOrder` is not to send the kept order. */
+  action: 'send' | 'confirm' | 'report' | 'stop' | 'dropOrder';
+  why?: 'taken' | 'maybePaid' | 'odd' | 'repeat';
+  /** A new order, or the kept one. It is set for `send` and `confirm`. */
+  order?: 'next' | 'again';
+}
 
-export function decide({ saved: [saved] = [], tried, forgotten, oddName }: Facts): Decision {
-  if (saved) return saved.differs ? { action: 'stop', why: 'taken' } : { action: 'report' };
-  if (forgotten) return { action: 'stop', why: 'maybePaid' };
+export function decide({ named, saved: [saved] = [], tried, forgotten, oddName, kept, canAsk }: Facts): Decision {
+  const order = kept ? 'again' : 'next';
+  const ifMeant = (why: Decision['why']): Decision => (canAsk && !named ? { action: 'confirm', why, order } : { action: 'stop', why });
+  if (saved && named) return saved.differs ? { action: 'stop', why: 'taken' } : { action: 'report' };
+  if (saved) return kept ? { action: 'dropOrder' } : ifMeant('repeat');
+  if (forgotten) return ifMeant('maybePaid');
   // A payment that was tried before may be on its way, so it keeps its name.
-  if (oddName && !tried) return { action: 'stop', why: 'odd' };
-  return { action: 'send', order: 'next' };
+  if (named && oddName && !tried && !kept) return { action: 'stop', why: 'odd' };
+  return { action: 'send', order };
 }

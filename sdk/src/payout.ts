@@ -103,8 +103,8 @@ async function lookUp(
   const found = { results: rows.map((): PayoutResult => ({})), since: [] as (bigint | undefined)[], unopened: new Set<string>() };
   const remembered = status.height + 1n + status.constants!.moveLifetime / 2n - status.referenceBlocks;
   const restores = new Map<string | bigint, Promise<bigint | undefined>>(); // Most rows share their first try.
-  const firstTry = async ({ since, cursor }: PayoutRow, signal: AbortSignal) => {
-    if (!since || !status.cursor) return since || undefined;
+  const firstTry = async ({ since = 0n, cursor }: PayoutRow, signal: AbortSignal) => {
+    if (!status.cursor) return since;
     if (!restores.has(cursor || since)) restores.set(cursor || since, undoneTo(ledger, since, cursor, { signal }));
     const back = await restores.get(cursor || since);
     return back !== undefined && back < since ? back : since;
@@ -122,10 +122,12 @@ async function lookUp(
     );
     for (const [at, i] of places.entries()) {
       const [move, row] = [moves[at], rows[i]!];
-      const since = move ? undefined : await firstTry(row, signal);
+      const tried = Boolean(row.since || row.cursor); // A try at height 0 has only its cursor.
+      const since = tried && !move ? await firstTry(row, signal) : undefined;
       const { action, why } = decide({
+        named: true,
         saved: move && [{ differs: move.intent !== drafts[i]!.order.intent }],
-        tried: Boolean(row.since),
+        tried,
         forgotten: since !== undefined && since < remembered,
         oddName: !isPlainName(row.reference),
       });

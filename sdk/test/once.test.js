@@ -6,5 +6,15 @@ import { test } from 'node:test';
 import { decide } from '../dist/once.js';
 import { table } from './fake.js';
 
-for (const { case: title, facts, decision } of table('client/testdata/once.json').clients)
-  test(`decides for ${title}`, () => assert.deepEqual(decide(facts), decision));
+const { clients, command } = table('client/testdata/once.json');
+
+for (const { case: title, facts, decision } of clients) test(`decides for ${title}`, () => assert.deepEqual(decide(facts), decision));
+
+test('leaves to the command only the cases that have a fact of its own', () => {
+  const isCommands = ({ saved = [], kept = 'due', goal, lastTry, oldAmount, anew }) =>
+    goal || lastTry || oldAmount || anew || kept !== 'due' || saved.some(({ fate, maker }) => fate !== 'stands' || maker);
+  assert.deepEqual(
+    command.filter(({ facts }) => !isCommands(facts)),
+    [],
+  );
+});

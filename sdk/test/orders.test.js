@@ -112,6 +112,21 @@ test('a row that the ledger may have forgotten is neither sent nor called refuse
   );
 });
 
+test('a row that was first tried at height 0 can be forgotten too (bug 4002)', async () => {
+  const { client, signed } = sender({
+    Status: () => statusAt(5000n),
+    History: () => ({ height: 5000n }),
+    Lookup: () => ({ height: 5000n }),
+  });
+  const rows = [{ since: 0n, cursor: 'first' }, { cursor: 'first' }, { since: 0n }].map((row, i) => ({
+    ...row,
+    ...withdraw,
+    reference: `${i}`,
+  }));
+  assert.deepEqual((await payout(client, key, rows)).map(Object.keys), [['forgotten'], ['forgotten'], ['saved']]);
+  assert.equal(signed.length, 1);
+});
+
 test('a row that has a height and no cursor counts from the first outage before it', async () => {
   const check = (height) => {
     const value = Buffer.from(toBinary(UnplacedSchema, create(UnplacedSchema, { height }))).toString('base64');

@@ -8,6 +8,8 @@ import { fileURLToPath } from 'node:url';
 import { Code, ConnectError } from '@connectrpc/connect';
 import { build } from 'esbuild';
 
+import { table } from './fake.js';
+
 const dom = 'export const h = (...parts) => parts, tag = h, meter = h, capital = String, clock = String, number = String;';
 const { outputFiles } = await build({
   stdin: {
@@ -35,6 +37,13 @@ const key = Key.generate();
 const move = { kind: 'withdraw', to: key.address, amount: 25_00n };
 const order = { ...new Order({ chain: '11'.repeat(32), sender: key.address, expiry: 500n, salt: 1n, move }) };
 const fast = { serial: 1, owner: key.address, time: 0, order, maxTip: 1_00n, least: 24_00n, state: 'sending' };
+
+const DAY_MS = 24 * 3_600_000;
+
+function warningsAbout(entries) {
+  const standing = { status: {}, constants: { moveFee: 1n }, rates: { slot: 0n, withdrawalSlot: 0n }, account: { balance: 100_00n } };
+  return preview(move, { standing, recipientExists: true, entries, maxTip: 0n }).warnings;
+}
 
 // It stands in for IndexedDB, and holds one entry.
 function database(entry) {
@@ -77,6 +86,44 @@ test('an equal move is a new payment once the one that was not made is too old t
     await outbox.start(key.address, { move, terms: {}, seen: [] });
     assert.equal(entered.order.reference === expired.order.reference, age === 900n);
   }
+});
+
+// Each case with no name is played on the page's own entries. Its forms can ask the user, and its outbox cannot.
+for (const { case: title, facts, decision } of table('client/testdata/once.json').clients) {
+  if (facts.named || (facts.forgotten && !facts.canAsk)) continue; // The form has always asked about a forgotten move.
+  test(`the page decides for ${title} (bug 4000)`, async () => {
+    const kept = '22'.repeat(16);
+    const entries = [
+      facts.forgotten && { state: 'forgotten' },
+      facts.kept && { state: 'refused', order: { ...order, reference: kept } },
+      facts.saved && { state: 'saved', time: Date.now() - 29 * DAY_MS },
+    ].flatMap((entry, serial) => (entry ? { ...fast, ...entry, serial } : []));
+    if (facts.canAsk) assert.equal(warningsAbout(entries).length > 0, decision.action === 'confirm');
+
+    let entered;
+    const prepare = async () => new Order({ ...order, reference: '33'.repeat(16) });
+    const enter = async (_, __, make) => ({ ...(entered = make(entries)), state: 'saved' });
+    const started = new Outbox({ prepare }, { enter }, key.address, [key], () => {}).start(key.address, {
+      move,
+      terms: {},
+      seen: facts.canAsk ? entries : [],
+    });
+    if (!decision.order) return assert.rejects(started, page.SentAlready);
+    await started;
+    assert.equal(entered.order.reference === kept ? 'again' : 'next', decision.order);
+  });
+}
+
+test('does not ask about an equal move that is older than the command would find, or that the user has passed since', () => {
+  const made = { ...fast, state: 'saved' };
+  assert.deepEqual(warningsAbout([{ ...made, time: Date.now() - 31 * DAY_MS }]), []);
+  assert.deepEqual(
+    warningsAbout([
+      { ...made, time: Date.now(), tab: page.THIS_TAB },
+      { ...fast, state: 'forgotten' },
+    ]),
+    [],
+  );
 });
 
 test('draws an entry that an older page left unsold, with no price', () => {

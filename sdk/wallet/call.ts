@@ -22,7 +22,8 @@ import { facts, h, number, show } from './dom.js';
 import { SentAlready, type Request } from './outbox.js';
 import { element, on } from './page.js';
 import { sourceOf, type Facts } from './preview.js';
-import { confirm, grouped } from './review.js';
+import { repeatWarnings } from './repeats.js';
+import { confirm, grouped, Tick } from './review.js';
 import { sameMove, sumIn } from './store.js';
 import { sentence } from './words.js';
 
@@ -39,9 +40,10 @@ interface Tried {
 
 export class CallForm {
   readonly #fields = element<HTMLFormElement>('call').elements as unknown as Record<
-    'app' | 'words' | 'limit' | 'allowance' | 'paidIn',
+    'app' | 'words' | 'limit' | 'allowance' | 'paidIn' | 'anyway',
     HTMLInputElement
   >;
+  readonly #tick = new Tick(this.#fields.anyway);
   #facts?: Facts;
   #listed: Denomination[] = [];
   #tried?: Tried;
@@ -56,7 +58,10 @@ export class CallForm {
     /** That of the limit, unless it is dollars. */
     private readonly asset?: Denomination,
   ) {
-    on('call', 'input', 'call-failure', () => this.#draw());
+    on('call', 'input', 'call-failure', ({ target }) => {
+      if (target !== this.#fields.anyway) this.#tick.clear();
+      this.#draw();
+    });
     on('call', 'submit', 'call-failure', () => this.#submit());
     addEventListener('beforeunload', (event) => this.#signing && event.preventDefault());
   }
@@ -91,6 +96,7 @@ export class CallForm {
       throw error instanceof SentAlready ? error : new Error(`Nothing was sent. ${sentence(error)}`);
     } finally {
       this.#signing = false;
+      this.#tick.clear();
       this.#draw();
     }
   }
@@ -127,19 +133,21 @@ export class CallForm {
 
   #draw() {
     this.#drawn = undefined;
-    let shown, awaited;
+    let shown, awaited, warnings: string[] | undefined;
     try {
-      [shown, awaited] = this.#fields.app.value.trim() ? this.#propose() : [undefined, 'Type an application’s id.'];
+      [shown, awaited, warnings] = this.#fields.app.value.trim() ? this.#propose() : [undefined, 'Type an application’s id.'];
     } catch (error) {
       [shown, awaited] = [h('p.alert.bad', sentence(error)), 'It cannot be signed, as it says above.'];
     }
+    const unticked = this.#tick.draw(warnings ?? []);
+    if (unticked) this.#drawn = undefined;
     show(element('call-preview'), shown);
-    show(element('call-awaited'), awaited);
+    show(element('call-awaited'), awaited ?? unticked);
     element<HTMLButtonElement>('call-sign').disabled = !this.#drawn || this.#signing;
   }
 
-  /** Gives what to show, and what the button waits for. It throws if the call cannot be signed. */
-  #propose(): [shown: unknown, awaited?: string] {
+  /** Gives what to show, and what the button waits for or the user must agree to. It throws if the call cannot be signed. */
+  #propose(): [shown: unknown, awaited?: string, warnings?: string[]] {
     const call = this.#read();
     if (!this.#facts || this.#facts.silent) return [undefined, 'Waiting for the ledger…'];
     const about = [call.app, call.data, call.limit, call.limitUnits, call.payeeAsset, call.allowance].join();
@@ -160,6 +168,7 @@ export class CallForm {
     );
     const own = [account, ...purses].map((a) => a?.index).concat(opens ? status.accounts : []);
     const [fee, tip] = [mostCost(constants, move), chooseTip({ constants, rates, sender: account }, move, maxTip)];
+    const warnings = repeatWarnings(move, entries);
     const shown = () => [
       trial ? trialStory(trial, own) : h('p.alert.warn', `No watcher could try it, so it may fail at your cost. ${sentence(failure)}`),
       facts([
@@ -171,6 +180,7 @@ export class CallForm {
         ['Fee, from your ledger balance', `${move.cells || opens ? 'at most ' : ''}${dollars(fee)}`],
       ]),
       h('p.note', 'It may act otherwise when the call is made, so only the limit protects you. The fee is paid even if it fails.'),
+      warnings.map((warning) => h('p.alert.warn', warning)),
     ];
     if (!account) return [shown(), 'You have no account yet. It opens when somebody pays your address.'];
     if (!sourceOf(this.#facts)) return [shown(), `You have no account in ${this.asset!.symbol} yet.`];
@@ -178,7 +188,7 @@ export class CallForm {
     if (entries.some((e) => e.state === 'sending' && sameMove(e.order.move, move)))
       return [shown(), 'You have signed the same call already, and it could still be made.'];
     this.#drawn = { move, asset: this.asset, terms: { maxTip: tip > 0n ? maxTip : 0n, moveFee: constants.moveFee }, seen: entries, shown };
-    return [shown()];
+    return [shown(), undefined, warnings];
   }
 }
 

@@ -17,7 +17,7 @@ import { facts, h, show } from './dom.js';
 import { SentAlready, type Request } from './outbox.js';
 import { element, on } from './page.js';
 import { depositBar, largestAmount, preview, sourceOf, type Facts, type Known } from './preview.js';
-import { review, type Proposal } from './review.js';
+import { review, Tick, type Proposal } from './review.js';
 import { givesAccount, mayRetry, sameMove, type Entry, type Payment } from './store.js';
 import { duration, sentence } from './words.js';
 
@@ -38,6 +38,7 @@ export class Form {
     'kind' | 'amount' | 'to' | 'tag' | 'speed' | 'anyway',
     HTMLInputElement
   >;
+  readonly #tick = new Tick(this.#fields.anyway);
   #facts?: Facts;
   #quote?: { amount: bigint; least?: bigint; whyNot?: string }; // It has one of the last two.
   #recipient?: { address: string; accountsToOpen: bigint };
@@ -45,7 +46,6 @@ export class Form {
   #drawn?: Proposal; // set only while it may be signed
   #last?: { amount: bigint; arrives: bigint };
   #again?: Entry; // The form was filled in from this, and the user has typed no other move since.
-  #warnings = 0; // how many are shown
   #restUntil = 0;
   #signing = false;
 
@@ -58,7 +58,7 @@ export class Form {
     if (asset) this.#fields.speed.value = 'free'; // Its holder may have no dollars for a fee, and no provider need buy it.
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
-      if (name !== 'anyway') this.#fields.anyway.checked = false;
+      if (name !== 'anyway') this.#tick.clear();
       if (name !== 'anyway' && name !== 'speed') this.#again = undefined;
       if (name === 'kind') this.#fields.to.value = this.#fields.tag.value = '';
       this.#last = undefined;
@@ -126,7 +126,7 @@ export class Form {
       await this.sign(drawn);
       this.#empty();
     } catch (error) {
-      this.#fields.anyway.checked = false;
+      this.#tick.clear();
       throw error instanceof SentAlready ? error : new Error(`Nothing was sent. ${sentence(error)}`);
     } finally {
       this.#signing = false;
@@ -138,7 +138,7 @@ export class Form {
     this.#quote = this.#again = undefined;
     this.#asked.about = '';
     this.#fields.amount.value = this.#fields.to.value = this.#fields.tag.value = '';
-    this.#fields.anyway.checked = false;
+    this.#tick.clear();
   }
 
   // read takes the typed fields, and shows at once what is wrong with each. That is not in red while more typing could mend it.
@@ -239,9 +239,7 @@ export class Form {
       warnings.map((warning) => h('p.alert.warn', warning)),
     ];
     show(element('preview'), problem ? h('p.alert.bad', problem) : costs());
-    if (warnings.length > this.#warnings) this.#fields.anyway.checked = false; // The tick was not for a warning that came later.
-    this.#warnings = warnings.length;
-    element('anyway').hidden = warnings.length === 0 || !priced;
+    const unticked = this.#tick.draw(warnings, Boolean(priced));
 
     if (priced && this.#last && this.#last.amount === amount && arrives < this.#last.arrives) this.#restUntil = Date.now() + NOTICE_MS;
     if (priced) this.#last = { amount: amount!, arrives };
@@ -254,7 +252,7 @@ export class Form {
       this.#facts.silent && 'Waiting for the ledger…',
       !p && 'Looking up that address…',
       !priced && (whyNot ? 'It cannot be sold now, as it says under Fast.' : 'Asking the providers for a price…'),
-      warnings.length > 0 && !this.#fields.anyway.checked && 'Read the warning, and tick the box to go on.',
+      unticked,
       Date.now() < this.#restUntil && 'The price has just risen.',
     ].find(Boolean);
     show(element('awaited'), awaited);

@@ -3,7 +3,8 @@
 import { accountFeeLimit, chooseTip, ESCROW, formatAmount, formatDollars as dollars, goingRate, heldOf, sumOf } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, Denomination, RatesResponse, StatusResponse } from '../src/index.js';
 import { mostCost } from '../src/bid.js';
-import { mayUseFreeWithdrawal, sameMove, sumIn, THIS_TAB, type Entry, type PageMove, type Payment, type Terms } from './store.js';
+import { repeatWarnings } from './repeats.js';
+import { mayUseFreeWithdrawal, sumIn, type Entry, type PageMove, type Payment, type Terms } from './store.js';
 
 /** What the page last heard from the ledger. */
 export interface Standing {
@@ -204,18 +205,13 @@ export function largestAmount(kind: Payment['kind'], facts: Facts, recipientExis
   return left > 0n ? left : 0n;
 }
 
-/** For how long an equal move that this tab did not make draws a warning. */
-const RECENT_MS = 24 * 3_600_000;
-
 function warnings(move: Payment, known: Known, charges: bigint): string[] {
   const { inKestrel, entries, asset } = known;
   const shown = (units: bigint) => formatAmount(units, asset);
-  const equal = entries.filter((e) => e.order.sender === e.owner && sameMove(e.order.move, move));
   const leaving = leavingKestrel(known);
   const held = newestOf(inKestrel);
   const [cost, balance] = [charges + centsFromLedger(move), known.standing.account?.balance ?? 0n];
   const spokenFor = leavingLedger(known);
-  const elsewhere = equal.filter((e) => e.state === 'saved' && e.tab !== THIS_TAB);
   return [
     cost > 0n &&
       cost + spokenFor > balance &&
@@ -230,14 +226,6 @@ function warnings(move: Payment, known: Known, charges: bigint): string[] {
       sumIn(move) + leaving > held &&
       `This is an overdraft. You hold ${shown(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
         `${leaving > 0n ? `, of which ${shown(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
-    equal.some((e) => e.state === 'sending') &&
-      'You have signed the same move already, and it could still be made. Signing another could pay twice.',
-    elsewhere.some((e) => e.time > performance.timeOrigin)
-      ? 'Another tab has made the same move since this one was opened. Signing another would pay twice.'
-      : elsewhere.some((e) => e.time > Date.now() - RECENT_MS) &&
-        'You have made the same move within the last day, as the history shows. Signing another would pay twice.',
-    equal[0]?.state === 'saved' &&
-      (equal[0].refusal || equal[0].unsold) &&
-      'The last such move was said to have failed, but was made after all. Signing another would pay twice.',
+    ...repeatWarnings(move, entries),
   ].filter(isText);
 }

@@ -54,3 +54,22 @@ export function confirm(title: string, shown: unknown[]): Promise<boolean> {
     };
   });
 }
+
+/** The box with which the user agrees to a form's warnings. */
+export class Tick {
+  #warnings = 0;
+
+  constructor(private readonly box: HTMLInputElement) {}
+
+  clear() {
+    this.box.checked = false;
+  }
+
+  /** Shows the box if it is needed, and says what the form's button then waits for. */
+  draw(warnings: string[], signable = true): string | false {
+    if (warnings.length > this.#warnings) this.clear(); // The tick was not for a warning that came later.
+    this.#warnings = warnings.length;
+    this.box.closest('label')!.hidden = warnings.length === 0 || !signable;
+    return warnings.length > 0 && !this.box.checked && 'Read the warning, and tick the box to go on.';
+  }
+}
