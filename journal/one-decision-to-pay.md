@@ -55,3 +55,9 @@ Both languages now run 25 of the 56 cases. The page's own entries are played thr
 **The cost.** [A day had been chosen](what-the-page-knows.md) so that a monthly rent draws no warning. With 30 days a weekly payment takes a tick in a box, as it takes a "yes" in the command. So does a call that is repeated after a reload.
 
 **What still differs.** The page does not ask about a move that the same tab has shown as made, which is like the command's `--after`. It takes a rejected payment for one that stands, so it asks in the same cases, with other words.
+
+## A deposit slipped in under a notice (bug 4003)
+
+The page's tests were then run on crowded cores, and the one of a deposit with no watcher failed. The page drew the notice, read its stored moves, and only then told the form. A user who confirmed in between had the deposit stored.
+The outbox checks again, so it was not sent while no watcher vouched. But it was shown as "sending", and would have gone out once one did. The check now reads the alarms that the notice was drawn from, and not the form's copy.
+Its test holds that read open, and failed before.

@@ -80,8 +80,8 @@ func TestTheWalletAsksBeforeItRepeatsACallAfterAReload(t *testing.T) { // bug 40
 	b.loadTreasuryHolding(term, `1,000,000\.00`)
 	typeCall := func() {
 		b.press("#calling summary")
-		for field, text := range map[string]string{"#app": app, "#words": "3", "#limit": "6"} {
-			b.do(chromedp.SendKeys(chromedp.CSS(field), text))
+		for _, typed := range [][2]string{{"#app", app}, {"#words", "3"}, {"#limit", "6"}} {
+			b.do(chromedp.SendKeys(chromedp.CSS(typed[0]), typed[1]))
 		}
 		b.see(`You would pay \$6\.00`)
 	}

@@ -191,6 +191,21 @@ func TestTheWalletSendsNoDepositWhileNoWatcherIsHeard(t *testing.T) { // bug 200
 	b.see(`In Kestrel\s+\$1,000,007\.00`)
 }
 
+func TestTheWalletTakesNoDepositUnderANoticeThatItsFormHasYetToShow(t *testing.T) { // bug 4003
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	b.fill("deposit", "7", "")
+	b.pressEnabled("#sign")
+	// The form is drawn after the stored moves are read, and no such read ends once the notice is up.
+	b.holds(`(IDBIndex.prototype.getAll = (real => function (key) {
+		const stuck = this.objectStore.transaction.mode === 'readonly' && document.body.innerText.includes('An alarm may go unseen')
+		return stuck ? {} : real.call(this, key) })(IDBIndex.prototype.getAll), true)`)
+	b.cutOff("kestrel.v1.Watcher/Status")
+	b.see("An alarm may go unseen")
+	b.pressEnabled("#confirm")
+	b.see(`Nothing was sent\. No deposit is taken while no watcher vouches`)
+}
+
 func TestTheWalletNamesAPortalAndGoesOnAfterIt(t *testing.T) { // bug 2059
 	term, b := openWallet(t)
 	b.loadTreasury(term)

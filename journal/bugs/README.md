@@ -733,3 +733,4 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [4000](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): the wallet page did not ask about an equal move that was over a day old, or too old to tell.
 - [4001](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): the wallet page repeated a call with no warning.
 - [4002](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): TypeScript's payout paid a forgotten row again if its first try was at height 0.
+- [4003](../one-decision-to-pay.md#a-deposit-slipped-in-under-a-notice-bug-4003): the wallet page stored a deposit just after it had said that no watcher vouches.

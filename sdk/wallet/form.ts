@@ -121,8 +121,6 @@ export class Form {
     this.#signing = true;
     this.#draw();
     try {
-      const bar = depositBar(drawn.move.kind, this.#facts!);
-      if (bar) throw new Error(bar);
       await this.sign(drawn);
       this.#empty();
     } catch (error) {

@@ -31,7 +31,7 @@ import { showNotices } from './notices.js';
 import { Outbox, type Request } from './outbox.js';
 import { DOUBLE_CLICK_MS, element, on, reload, repeat, type Bell } from './page.js';
 import { PayoutWatch } from './payouts.js';
-import { newestOf, sourceOf, type Standing } from './preview.js';
+import { depositBar, newestOf, sourceOf, type Standing } from './preview.js';
 import { mayRetry, Store, type Entry } from './store.js';
 import { blockMs, sentence } from './words.js';
 
@@ -135,7 +135,13 @@ class Wallet {
     return this.#standing && sourceOf({ standing: this.#standing, asset: this.asset });
   }
 
+  get #danger() {
+    return { alarmed: Boolean(this.#alarms?.raised.length), unwatched: Boolean(this.#alarms?.unknown) };
+  }
+
   async #start(signer: Key, request: Request) {
+    const bar = depositBar(request.move.kind, this.#danger); // The form may not have been drawn since the notice was.
+    if (bar) throw new Error(bar);
     const serial = await this.#outbox.start(signer.address, request);
     this.#history.showNewest();
     await this.#draw();
@@ -306,8 +312,7 @@ class Wallet {
       entries: this.#entries,
       recipients: this.#recipients,
       maxTip: this.#maxTip,
-      alarmed: Boolean(this.#alarms?.raised.length),
-      unwatched: Boolean(this.#alarms?.unknown),
+      ...this.#danger,
       silent: this.#silent,
     };
     show(element('activity'), activity(this.key.address, this.#history.page, facts));

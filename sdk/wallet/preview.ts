@@ -122,7 +122,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
 }
 
 /** Says why no deposit is taken now, if the move is one. */
-export function depositBar(kind: PageMove['kind'], { alarmed, unwatched }: Facts): string | undefined {
+export function depositBar(kind: PageMove['kind'], { alarmed, unwatched }: Pick<Facts, 'alarmed' | 'unwatched'>): string | undefined {
   if (kind !== 'deposit' || !(alarmed || unwatched)) return undefined;
   const cause = alarmed ? 'an alarm stands' : 'no watcher vouches for the chain';
   return `No deposit is taken while ${cause}, since the money could be lost. The top of this page says why.`;
