@@ -91,3 +91,15 @@ func TestATrialChangesNothingAndForetellsTheCall(t *testing.T) {
 		t.Errorf("the trials give\n%+v and\n%+v, but the call\n%+v", trial, again, want)
 	}
 }
+
+func TestTheLoopExecutesJustOverTheStepsThatItIsSaidTo(t *testing.T) {
+	w := newWorld(t)
+	loop := w.deploy(parse(t, samples.Loop()), 0)
+	for _, steps := range []uint64{1, 900, 20_000, 400_000, 3_000_000} {
+		fuel, before := samples.LoopFuel(steps), w.Steps()
+		w.call(call{app: loop, fuel: uint32(fuel), from: 3, limit: 99, words: []uint64{1, 99, 0}})
+		if got, said := w.Steps()-before, samples.LoopSteps(fuel); said < steps || got < said || got > steps+1000 {
+			t.Errorf("for %d steps it is given %d fuel, is said to execute %d, and executes %d", steps, fuel, said, got)
+		}
+	}
+}

@@ -19,3 +19,12 @@ func Swap() []byte { return []byte(swap) }
 
 // Loop is the image of an application that takes its caller's limit, and then runs out of fuel.
 func Loop() []byte { return []byte(loop) }
+
+// A turn of the loop takes fewer steps than its fuel, and so does all that comes before and after the turns.
+const turnSteps, turnFuel, unturned = 17, 20, 1400
+
+// LoopSteps is a lower bound on the steps that the kernel executes for a call to the loop with so much fuel.
+func LoopSteps(fuel uint64) uint64 { return max(fuel/turnFuel*turnSteps, unturned) - unturned }
+
+// LoopFuel is enough fuel for a call to the loop to execute so many steps.
+func LoopFuel(steps uint64) uint64 { return ((steps+unturned)/turnSteps + 1) * turnFuel }

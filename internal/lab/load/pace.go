@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/samples"
 )
 
 const (
@@ -36,6 +37,7 @@ type capacity struct {
 	steps    uint64 // likewise
 	landing  uint64 // blocks
 	phased   bool   // The script's epochs are phases, and need not fit one history.
+	loops    bool   // Every call goes to the loop.
 }
 
 func (p Plan) capacity(c chain.Constants) capacity {
@@ -56,6 +58,7 @@ func (p Plan) capacity(c chain.Constants) capacity {
 		steps:     max(abi.BasicAllowance, min(sustained(c), uint64(seconds*stepsPerSecond))),
 		landing:   landing,
 		phased:    len(p.Phases) > 0,
+		loops:     c.Kernel() && len(p.Images) == 0,
 	}
 }
 
@@ -107,13 +110,24 @@ func (c capacity) calls(m mix, reserved uint64) []uint32 {
 	largest := min(maxAllowance, max(c.steps/8, min(c.steps, 1<<14)), max(c.EpochSteps()/64, 1<<12))
 	var allowances []uint32
 	for missing := m.steps; missing > 0 && room >= abi.BasicAllowance; {
-		const unspent = 512 // more than a call ever leaves of its allowance
-		allowance := uint32(min(largest, room, min(missing, math.MaxUint32)+unspent))
+		allowance, steps := c.callFor(min(missing, math.MaxUint32), min(largest, room))
 		allowances = append(allowances, allowance)
 		room -= uint64(allowance)
-		missing -= min(missing, guest.CallSteps(allowance))
+		missing -= min(missing, steps)
 	}
 	return allowances
+}
+
+// callFor returns the allowance of a call that is to execute some steps, up to the most that it may have, and what it then executes.
+// The plan's own applications are taken to use all of theirs.
+func (c capacity) callFor(steps, most uint64) (allowance uint32, executed uint64) {
+	if c.loops && most >= samples.LoopFuel(1) {
+		fuel := min(most, samples.LoopFuel(steps))
+		return uint32(fuel), samples.LoopSteps(fuel)
+	}
+	const unspent = 512 // more than a call ever leaves of its allowance
+	allowance = uint32(min(most, steps+unspent))
+	return allowance, guest.CallSteps(allowance)
 }
 
 // Blocks is the shortest epoch that takes the load of each of the plan's
