@@ -51,6 +51,20 @@ func (c Constants) WithKernel() Constants {
 	return c
 }
 
+// WithLongerHistory raises TraceBits, as only the amendment that brings the kernel may. The limits on calls keep their share of a history,
+// and the window gains the ticks of any further move on a path. A length that is no longer, or is out of range, changes nothing.
+func (c Constants) WithLongerHistory(bits int) Constants {
+	if bits <= c.TraceBits || bits > MaxTraceBits {
+		return c
+	}
+	old := c
+	c.TraceBits = bits
+	c.BlockSteps = min(c.BlockSteps<<(bits-old.TraceBits), 1<<bits)
+	c.CarrySteps <<= bits - old.TraceBits
+	c.Window += (c.PathMoves() - old.PathMoves()) * max(c.TicksPerMove, slowMoveTicks)
+	return c.FitWindow()
+}
+
 // checkKernel passes any constants with no BlockFuel.
 func (c Constants) checkKernel() error {
 	switch {

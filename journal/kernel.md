@@ -132,6 +132,6 @@ A watcher may lie, so a dry run alone can raise a call's price only to 64 fees a
 
 [Events in feeds](application-feeds.md), [an index of the epochs that changed an account](attacking-the-kernel.md#a-stranger-emptied-every-history-bug-3120) and [a faster interpreter](tuning-the-interpreter.md) came later. So the weights and the figures above are those of the first build.
 
-- `trace_bits` cannot be raised by an amendment, so a stored bounded chain that moves to the kernel gets one swap in 3 s. The length of a history is in every game's nodes, the judge and the replicas' index, and an overlap would have to keep the two lengths apart.
+- [Done later.](a-longer-history.md) `trace_bits` could not be raised by an amendment, so a stored bounded chain that moved to the kernel got one swap in 3 s. The length of a history is in every game's nodes, the judge and the replicas' index, and an overlap would have to keep the two lengths apart.
 - `kestrel call` and both clients add a quarter to a dry run's fuel, and at least 2,048. A chain on which all do so takes 208 swaps a second by arithmetic, and not 250. At first they also rounded up to a whole fee, which cost the caller nothing and left 128.
   A sixteenth would give 246, but it would not pay for one more cell, at 1,248, if another call came first and changed the path.

@@ -78,7 +78,7 @@ type amendProposeCmd struct {
 
 	Guest        []byte `env:"-" xor:"guest" type:"filecontent" placeholder:"FILE.elf" help:"A new guest."`
 	BuiltInGuest bool   `env:"-" xor:"guest" help:"Install the built-in guest, which has no applications."`
-	Kernel       bool   `env:"-" xor:"guest" help:"Install this release's kernel, on which anyone can deploy applications. It follows only the built-in guest or a kernel, and there is no way back."`
+	Kernel       bool   `env:"-" xor:"guest" help:"Install this release's kernel, on which anyone can deploy applications. It follows only the built-in guest or a kernel, and there is no way back. The first kernel also raises trace_bits to 32, except on a trial."`
 	Scratch      string `env:"-" enum:",keep,clear" default:"" placeholder:"keep|clear" help:"Keep the application's state for its next version, or clear it for another application. After the built-in guest it is always cleared."`
 	timedGuestFlag
 	callDataFlag
@@ -100,7 +100,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		}
 		unchanged := p.Terms.Hash()
 		window := p.Terms.Constants.Window
-		if err := c.change(p.Terms); err != nil {
+		if err := c.change(p.Terms, p.Genesis.Trial); err != nil {
 			return err
 		}
 		if err := p.CheckEdition(); err != nil {
@@ -157,7 +157,7 @@ func (c *amendProposeCmd) install(p *council.Proposal) (err error) {
 	return cmp.Or(err, p.ApproveData(c.CallData))
 }
 
-func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
+func (c *amendProposeCmd) change(t *chain.Terms, trial bool) (err error) {
 	if c.Council != nil && c.Quorum == nil {
 		return errors.New("--council needs --quorum")
 	}
@@ -181,6 +181,17 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 		}
 	}
 	typed, old := chainFlags{Constants: c.Constants, Set: c.Set}, t.Constants
+	if c.Kernel && !old.Kernel() {
+		// No later amendment can lengthen the history. A trial's is short to suit its quick blocks, so it stays unless a length is typed.
+		wanted := old
+		if !trial {
+			wanted.TraceBits = chain.MaxTraceBits
+		}
+		if err := typed.override(&wanted); err != nil {
+			return err
+		}
+		t.Constants = old.WithLongerHistory(wanted.TraceBits)
+	}
 	preset := c.Preset
 	if c.Kernel && !old.Continuous() {
 		preset = chain.Continuous

@@ -122,7 +122,7 @@ func (c *initCmd) Run(context.Context) error {
 		return fmt.Errorf("no chain was founded: rules %d have faults that rules %d mend, so leave rules unset. For play money, add --trial", rules, chain.DefaultRules)
 	}
 	if c.needsBudget(layout, plan) {
-		if err := params.CheckAbsence(plan.Constants, layout.Hardware(), false); err != nil {
+		if err := params.CheckAbsence(plan.Constants, plan.Constants, layout.Hardware(), false); err != nil {
 			return fmt.Errorf("no chain was founded: %w. For play money, add --trial", err)
 		}
 	}
@@ -179,7 +179,7 @@ func (c *initCmd) planFor(l setup.Layout) (setup.Plan, error) {
 	plan, err := flags.plan("kestrel", base, chain.DefaultPreset)
 	// A longer window lets more epochs go unrecorded, which lengthens the recovery a little in turn.
 	for err == nil && c.needsBudget(l, plan) && plan.Constants.AbsenceBudget == base.AbsenceBudget {
-		more := params.AbsenceLacking(plan.Constants, l.Hardware(), false)
+		more := params.AbsenceLacking(plan.Constants, plan.Constants, l.Hardware(), false)
 		if more == 0 {
 			break
 		}

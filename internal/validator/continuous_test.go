@@ -138,7 +138,9 @@ func TestDefendsManyEpochsAtOnceWithOneBondThroughAWipe(t *testing.T) {
 // lieInTheNewestGame has a seat claim a false history of the epoch that has just closed, before anyone else can claim.
 func (w *world) lieInTheNewestGame(liar chain.Account, at uint64) {
 	closed := chain.Close{Start: w.truth.Inputs().Start}
+	var played chain.Constants
 	w.Look(func(l *ledger.Ledger) {
+		played = l.Played()
 		for _, d := range l.Disputes() {
 			if chain.EpochOf(d.Game.Epoch()) == w.closed.Epoch && d.Game.Root(chain.Span{}).Base == closed.Start.Base() {
 				closed.Epoch = d.Game.Epoch()
@@ -146,7 +148,7 @@ func (w *world) lieInTheNewestGame(liar chain.Account, at uint64) {
 		}
 	})
 	if closed.Epoch > 0 {
-		l := sparring.NewLiar(w.key(liar), w.genesis.Constants, closed, w.truth, at)
+		l := sparring.NewLiar(w.key(liar), played, closed, w.truth, at)
 		w.liars = append(w.liars, l)
 		w.Play(w.liars[len(w.liars)-1:])
 	}

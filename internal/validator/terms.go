@@ -35,7 +35,9 @@ func (b rulebook) of(ctx context.Context, inForce chain.Enactment, epoch uint64)
 	first, tooLong := b.manifest.Constants, func(p trace.Piece) bool { return len(p.Data) > chain.PieceSize }
 	_, err = machine.Decode(new(machine.State), t.Program)
 	tooMuchCode := t.Program.DataStart > max(abi.Balances, b.manifest.Program.DataStart)
-	if err != nil || tooMuchCode || t.Validate() != nil || slices.ContainsFunc(t.Install, tooLong) || t.Constants.TraceBits != first.TraceBits || t.Constants.BlockTime != first.BlockTime {
+	raised := t.Constants.TraceBits > first.TraceBits && t.Constants.Kernel() && !first.Kernel()
+	otherLength := t.Constants.TraceBits != first.TraceBits && !raised
+	if err != nil || tooMuchCode || t.Validate() != nil || slices.ContainsFunc(t.Install, tooLong) || otherLength || t.Constants.BlockTime != first.BlockTime {
 		return terms.Epoch{}, errImpossibleTerms
 	}
 	return t, nil

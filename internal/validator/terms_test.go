@@ -44,3 +44,28 @@ func TestAReplayGoesOnWhenLaterTermsAreConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTermsWithTheFirstKernelMayHaveAnotherLengthOfHistory(t *testing.T) {
+	plain := chain.ReferenceContinuous()
+	kernel := plain.WithKernel()
+	for _, c := range []struct {
+		founded, named chain.Constants
+		bits           int
+		want           error
+	}{
+		{plain, kernel, 32, nil}, {plain, kernel, 31, nil},
+		{plain, kernel, 30, errImpossibleTerms}, {plain, plain, 32, errImpossibleTerms}, {kernel, kernel, 32, errImpossibleTerms},
+	} {
+		g := &genesis.Genesis{Constants: c.founded, Authority: chain.Key{'a'}, Program: trace.Program{Entry: 0x10000, DataStart: 0x20000}}
+		g.Constants.TraceBits = 31
+		named := g.Terms()
+		if named.Constants = c.named; c.named.Kernel() {
+			named.Constants.BlockFuel, named.Program.Contract = chain.UnitFuel, abi.KernelContract
+		}
+		named.Constants.TraceBits, named.Constants.MoveFee = c.bits, 2
+		book := rulebook{g, terms.NewCache(g.Terms(), func(context.Context, parts.ID) ([]byte, error) { return named.Encode(), nil })}
+		if _, err := book.of(t.Context(), chain.Enactment{Terms: named.Hash(), Since: 2}, 2); !errors.Is(err, c.want) || named.Validate() != nil {
+			t.Errorf("with %d bits, and a kernel at first (%t) and now (%t), it says %v", c.bits, c.founded.Kernel(), c.named.Kernel(), err)
+		}
+	}
+}

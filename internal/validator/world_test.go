@@ -208,13 +208,13 @@ func (w *world) execute(c chain.Close) {
 		}).Of(w.Context(), l.EnactmentOf(c.Epoch), c.Epoch)
 	})
 	w.must(err)
-	h, err := history.New(w.state, t.Program, history.Options{Image: t.Install, Streamed: t.Constants.Streamed(), Bits: w.genesis.Constants.TraceBits, Cores: 1})
+	h, err := history.New(w.state, t.Program, history.Options{Image: t.Install, Streamed: t.Constants.Streamed(), Bits: t.Constants.TraceBits, Cores: 1})
 	w.must(err)
 	defer h.Close()
 	h.Append(w.messages)
 	h.CloseInbox()
 	w.must(h.Wait(w.Context()))
-	w.closed, w.truth, w.state, w.messages, w.spans[c.Epoch] = c, h, h.End(), nil, h.Span(0, w.genesis.Constants.TraceBits)
+	w.closed, w.truth, w.state, w.messages, w.spans[c.Epoch] = c, h, h.End(), nil, h.Span(0, t.Constants.TraceBits)
 }
 
 // until plays blocks until the ledger is at a stage.

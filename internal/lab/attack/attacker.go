@@ -195,7 +195,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		return fmt.Errorf("epoch %d is decided already", a.lastEpoch)
 	}
 	from := recorded.Closed + 1
-	s := &sender{Attacker: a, client: c, cores: make(chan struct{}, a.executor.options.Cores)}
+	s := &sender{Attacker: a, client: c, cores: make(chan struct{}, a.executor.cores)}
 	working, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	s.seats, err = a.takeSeats(working, addrs)

@@ -88,7 +88,7 @@ func (a *Attacker) nextOnBranch(member int) (chain.Node, *truth, bool) {
 	if !a.grows(tip) || p == nil {
 		return chain.Node{}, nil, false
 	}
-	return chain.Node{Epoch: tip.game, Height: a.constants.TraceBits, Base: tip.start.Base(), Span: p.Truth}, p.campaign.truth, true
+	return chain.Node{Epoch: tip.game, Height: p.Constants.TraceBits, Base: tip.start.Base(), Span: p.Truth}, p.campaign.truth, true
 }
 
 // answerInAnyGame answers a question that came after the block at a height. It ends the seat's backing in every game, until the next block.
@@ -100,7 +100,7 @@ func (a *Attacker) answerInAnyGame(w way, name chain.Name, height uint64) (workO
 		c.hand(w).askedAfter = max(c.hand(w).askedAfter, height)
 	}
 	if root, t, due := a.nextOnBranch(w.signer); due && name == (taskKey{root, true}).name() {
-		return func() chain.Move { return strategy.Claim(a.constants, root.Epoch, t) }, true
+		return func() chain.Move { return strategy.Claim(t.terms.Constants, root.Epoch, t) }, true
 	}
 	return workOut, ok
 }

@@ -25,7 +25,7 @@ import (
 type executor struct {
 	first   *chain.Terms
 	terms   *terms.Cache // It can fetch only after join.
-	options history.Options
+	cores   int
 	thief   chain.Account
 	founded []genesis.Account
 
@@ -40,7 +40,7 @@ func newExecutor(g *genesis.Genesis, thief chain.Key, cores int) (executor, erro
 	if index < 0 {
 		return executor{}, errors.New("the genesis holds no attackers with this seed; use the seed that it was made with")
 	}
-	x := executor{thief: chain.Account(index), founded: g.Accounts, options: history.Options{Bits: g.Constants.TraceBits, Cores: cores}}
+	x := executor{thief: chain.Account(index), founded: g.Accounts, cores: cores}
 	x.first = g.Terms()
 	x.terms = terms.NewCache(x.first, nil)
 	var err error
@@ -91,7 +91,7 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 		return nil, false, err
 	}
 	if attacked && x.history == nil {
-		x.history, err = x.begin(own)
+		x.history, err = x.begin(own, own.Constants)
 		if err != nil {
 			return nil, false, err
 		}
@@ -112,7 +112,7 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 	}
 	box, out := readOutbox(o.Epoch, end, x.inbox)
 	// Every earlier epoch is paid by now, so this one's withdrawals are the only call on the escrow.
-	t = &truth{History: x.history, outbox: box, terms: own, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, founded: x.founded, held: o.Escrow - out}
+	t = &truth{History: x.history, outbox: box, terms: own, epoch: o.Epoch, bits: own.Constants.TraceBits, thief: x.thief, founded: x.founded, held: o.Escrow - out}
 	if t.wrong, err = x.wrongGuests(ctx, o, own); err != nil {
 		return nil, false, err
 	}
@@ -123,11 +123,9 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 	return t, attacked, nil
 }
 
-// begin starts a history of the open epoch.
-func (x *executor) begin(t terms.Epoch) (*history.History, error) {
-	options := x.options
-	options.Image, options.Streamed = t.Install, t.Constants.Streamed()
-	return history.New(x.state, t.Program, options)
+// begin starts a history of the open epoch, with the guest of some terms, in the shape that some constants give it.
+func (x *executor) begin(t terms.Epoch, shape chain.Constants) (*history.History, error) {
+	return history.New(x.state, t.Program, history.Options{Bits: shape.TraceBits, Image: t.Install, Streamed: shape.Streamed(), Cores: x.cores})
 }
 
 func conclude(ctx context.Context, h *history.History) error {
@@ -138,7 +136,7 @@ func conclude(ctx context.Context, h *history.History) error {
 
 func (x *executor) finish(ctx context.Context, t terms.Epoch) (*machine.State, error) {
 	if x.history == nil {
-		end, _, err := machine.Epoch{Start: x.state, Program: t.Program, Image: t.Install, Inbox: x.chunks, Bits: x.options.Bits}.Execute(ctx)
+		end, _, err := machine.Epoch{Start: x.state, Program: t.Program, Image: t.Install, Inbox: x.chunks, Bits: t.Constants.TraceBits}.Execute(ctx)
 		return end, err
 	}
 	if err := conclude(ctx, x.history); err != nil {
@@ -190,14 +188,14 @@ func (a *Attacker) forgeLies(ctx context.Context, c *campaign) {
 	t := c.truth
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	cores := make(chan struct{}, a.executor.options.Cores)
+	cores := make(chan struct{}, a.executor.cores)
 	for l, s := range sketches(a.plan.Seed, t, c.squads) {
 		if cores <- struct{}{}; ctx.Err() != nil {
 			break
 		}
 		wg.Go(func() {
 			l.forgery = forge(t, s)
-			l.claim = strategy.Claim(a.constants, t.epoch, l)
+			l.claim = strategy.Claim(t.terms.Constants, t.epoch, l)
 			a.update(func() { c.add(l) })
 			<-cores
 		})

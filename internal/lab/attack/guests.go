@@ -40,7 +40,7 @@ func (x *executor) wrongGuests(ctx context.Context, o *chain.Outcome, own terms.
 	}
 	histories := map[Kind]*history.History{}
 	for kind, t := range wrong {
-		h, err := x.begin(t)
+		h, err := x.begin(t, own.Constants)
 		if err != nil {
 			return nil, err
 		}

@@ -111,7 +111,7 @@ func (a *Attacker) executeOffer(ctx context.Context, o seatwire.Offer) (inputs c
 		inbox = append(inbox, chain.Hash(message))
 	}
 	last.inputs = chain.InputsDigest(t.Enactment.Name(a.chain), merkle.Root(inbox, trace.InboxHeight))
-	epoch := machine.Epoch{Start: start, Program: t.Program, Image: t.Install, Inbox: inbox, Bits: a.constants.TraceBits}
+	epoch := machine.Epoch{Start: start, Program: t.Program, Image: t.Install, Inbox: inbox, Bits: t.Constants.TraceBits}
 	last.end, _, _ = epoch.Execute(context.WithoutCancel(ctx)) // It fails only for a guest that cannot be decoded, and then has no end.
 	return last.inputs, last.end
 }

@@ -101,8 +101,12 @@ func (m *model) checkQuorum(statement []byte, approvals []chain.Approval) *breac
 }
 
 func constantsMayFollow(old, next chain.Constants) bool {
-	fixed := func(c chain.Constants) [8]any {
-		return [...]any{c.BlockTime, c.BlockMoves, c.LaneMoves, c.LaneBytes, c.TraceBits, c.SplitLevels, c.MoveLifetime, c.UnbondBlocks}
+	fixed := func(c chain.Constants) [7]any {
+		return [...]any{c.BlockTime, c.BlockMoves, c.LaneMoves, c.LaneBytes, c.SplitLevels, c.MoveLifetime, c.UnbondBlocks}
+	}
+	bringsKernel := old.BlockFuel == 0 && next.BlockFuel > 0
+	if next.TraceBits != old.TraceBits && (!bringsKernel || next.TraceBits < old.TraceBits) {
+		return false
 	}
 	staysOn := func(old, next uint64) bool { return old == 0 || next > 0 }
 	roomy := func(c chain.Constants) bool { return 2*c.PathMoves()+c.CensorshipBudget+c.AbsenceBudget < c.Window }

@@ -53,7 +53,7 @@ func (c *checker) watchCalls(ctx context.Context, epochs []*epoch) (calls []call
 		return nil, nil, err
 	}
 	for _, e := range epochs {
-		if w.live, err = machine.NewLive(state.Installed(e.terms.installedBy(e.number)), e.terms.Program, c.constants.TraceBits); err != nil {
+		if w.live, err = machine.NewLive(state.Installed(e.terms.installedBy(e.number)), e.terms.Program, e.terms.Constants.TraceBits); err != nil {
 			return nil, nil, err
 		}
 		if err := w.watchEpoch(ctx, e); err != nil {

@@ -210,7 +210,7 @@ func (m *model) gameOn(parent *claim, epoch uint64) *game {
 	id := parent.serial*serialUnit + epoch
 	if m.byID[id] == nil {
 		t := m.terms.of(epoch)
-		inputs := trace.EpochInputs{Program: t.Program, Start: parent.End, Inbox: m.outboxes[epoch-1].inbox.Root, Bits: m.TraceBits, Install: t.installedBy(epoch).Root()}
+		inputs := trace.EpochInputs{Program: t.Program, Start: parent.End, Inbox: m.outboxes[epoch-1].inbox.Root, Bits: t.Constants.TraceBits, Install: t.installedBy(epoch).Root()}
 		inputs.Streamed, inputs.Clears = streamed(t.Constants), t.installedBy(epoch).Clears()
 		g := newGame(id, inputs, t.Constants)
 		g.parent, g.made, g.judge = parent, m.height, m.judge

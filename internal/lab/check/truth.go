@@ -54,7 +54,7 @@ func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error)
 }
 
 func (c *checker) executeEpoch(ctx context.Context, start *machine.State, e *epoch) (truth, *machine.State, error) {
-	bits := c.constants.TraceBits
+	bits := e.terms.Constants.TraceBits
 	h, err := history.New(start, e.terms.Program, history.Options{Bits: bits, Streamed: streamed(e.terms.Constants), Image: e.terms.installedBy(e.number), Cores: runtime.GOMAXPROCS(0)})
 	if err != nil {
 		return truth{}, nil, err

@@ -395,7 +395,7 @@ func (w *twins) drawOutbox(epoch uint64) (o madeUpOutbox) {
 		page, path := state.Page(number)
 		o.pages[number] = chain.PayPage{Number: number, Page: &page, Path: path}
 	}
-	c := w.Genesis.Constants
+	c := w.model.terms.of(epoch).Constants
 	o.history = overlay.Leaf(overlay.Blank{}, c.TraceBits, 1<<c.TraceBits-1, state.Root().Seal())
 	o.claim = strategy.Claim(c, 0, o.history)
 	return o

@@ -108,7 +108,7 @@ func (w *voters) drawBlock(amending bool) (entries []chain.Entry) {
 		if claim.Epoch = id; m.height/50%3 > 0 && seldom(2) || seldom(20) {
 			entries = append(entries, w.entry(key(pick(w.twins, honest, liar, lateLiar, lateLiar)), claim))
 		}
-		for _, move := range strategy.Moves(m.Constants, d.Game, w.outbox(chain.EpochOf(id), 0).history) {
+		for _, move := range strategy.Moves(*m.played(), d.Game, w.outbox(chain.EpochOf(id), 0).history) {
 			if move.Kind() != chain.KindClaim {
 				entries = append(entries, w.entry(key(lateLiar), move))
 			}

@@ -63,6 +63,11 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 		a.Constants = old
 		firstKernel := a.BringsKernel() && !old.Kernel()
 		if firstKernel {
+			wanted := old
+			if err := d.decode(member(table, "set"), a.Set, reflect.ValueOf(&wanted).Elem()); err != nil {
+				return err
+			}
+			a.Constants = old.WithLongerHistory(wanted.TraceBits)
 			a.Constants.Rules = max(old.Rules, chain.KernelRules)
 		}
 		if err := d.decode(member(table, "set"), a.Set, reflect.ValueOf(&a.Constants).Elem()); err != nil {

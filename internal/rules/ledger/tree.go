@@ -51,7 +51,7 @@ func (l *Ledger) regrow() {
 		}
 		g := old[id]
 		if g == nil {
-			g = &dispute{Game: game.New(id, start, l.constants.TraceBits, l.Played().Window)}
+			g = &dispute{Game: game.New(id, start, l.Played().TraceBits, l.Played().Window)}
 		}
 		g.Streamed = l.enactedFor(chain.EpochOf(id)).terms.Constants.Streamed()
 		g.parent, l.games, l.gameByID[id] = parent, append(l.games, g), g
@@ -145,7 +145,7 @@ func (l *Ledger) GameByID(id uint64) (_ *game.Game, claims []Claimed) {
 func (l *Ledger) inputsOf(id uint64) trace.EpochInputs {
 	epoch := chain.EpochOf(id)
 	e := l.enactedFor(epoch)
-	inputs := trace.EpochInputs{Program: e.terms.Program, Start: l.gameByID[id].Start(), Inbox: l.epoch(epoch).Inbox, Bits: l.constants.TraceBits}
+	inputs := trace.EpochInputs{Program: e.terms.Program, Start: l.gameByID[id].Start(), Inbox: l.epoch(epoch).Inbox, Bits: e.terms.Constants.TraceBits}
 	inputs.Streamed = e.terms.Constants.Streamed()
 	if e.Since == epoch {
 		inputs.Install, inputs.Clears = e.install, e.terms.Clears()

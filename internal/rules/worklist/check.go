@@ -26,7 +26,7 @@ func (x *Index) CanClaim(seat Slot, epoch uint64, span chain.Span) chain.Reason 
 
 // Checker checks the hashes and the witnesses of moves.
 type Checker struct {
-	Constants chain.Constants
+	Constants chain.Constants // Those of any terms will do, since each game brings the length of its histories.
 	Judge     ledger.Judge
 }
 
@@ -39,6 +39,7 @@ func (c Checker) Valid(x *Index, move chain.Move) bool {
 	switch m := move.(type) {
 	case chain.Claim:
 		g := x.games[m.Epoch]
+		c.Constants.TraceBits = g.Inputs.Bits
 		return ledger.CheckEnd(c.Constants, m) == chain.OK && game.FoldsTo(g.Root(m.Span), m.Spans, g.Inputs.Streamed)
 	case chain.Split:
 		return len(m.Spans) == 1<<c.Constants.SplitWidth(m.Node.Height) && game.FoldsTo(m.Node, m.Spans, x.games[m.Node.Epoch].Inputs.Streamed)

@@ -13,7 +13,7 @@ import (
 func repairOf(t *testing.T, replicas int) *Proposal {
 	t.Helper()
 	c := chain.ReferenceContinuousOf(chain.ProgressRules)
-	for params.CheckAbsence(c, params.UsualHardware().With(replicas), true) != nil {
+	for params.CheckAbsence(c, c, params.UsualHardware().With(replicas), true) != nil {
 		c.AbsenceBudget, c.Window = c.AbsenceBudget+1, c.Window+1
 		c = c.FitWindow()
 	}

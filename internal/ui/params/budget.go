@@ -33,31 +33,35 @@ func CheckBudget(g *genesis.Genesis, replicas int, terms ...*chain.Terms) error 
 		if t == nil {
 			continue
 		}
-		if err := CheckAbsence(t.Constants, UsualHardware().With(replicas), custom); err != nil {
+		if err := CheckAbsence(t.Constants, g.Constants, UsualHardware().With(replicas), custom); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// stateUnder is the most that a validator may have to download under some constants. If the chain may have had a custom
+// guest, that has left what a timed one may keep, or a full memory if the chain was founded with a history that needs no timing.
+func stateUnder(c, founded chain.Constants, custom bool) uint64 {
+	switch {
+	case custom && founded.TraceBits <= BoundedBits:
+		return fullState
+	case custom:
+		return LargestState(c) + timedState
+	}
+	return LargestState(c)
+}
+
 // CheckAbsence returns ErrShortBudget if AbsenceLacking is not 0.
-func CheckAbsence(c chain.Constants, h Hardware, custom bool) error {
-	if more := AbsenceLacking(c, h, custom); more > 0 {
+func CheckAbsence(c, founded chain.Constants, h Hardware, custom bool) error {
+	if more := AbsenceLacking(c, founded, h, custom); more > 0 {
 		return fmt.Errorf("%w: absence_budget is %d, and it can need %d ticks; raise that, and the window with it", ErrShortBudget, c.AbsenceBudget, c.AbsenceBudget+more)
 	}
 	return nil
 }
 
-// AbsenceLacking is by how many ticks the worst recovery outlasts the absence budget. If the chain may have had
-// a custom guest, that has left what a timed one may keep, or on a chain that needs no timing, a full memory.
-func AbsenceLacking(c chain.Constants, h Hardware, custom bool) (ticks uint64) {
-	state := LargestState(c)
-	switch {
-	case custom && c.TraceBits <= BoundedBits:
-		state = fullState
-	case custom:
-		state += timedState
-	}
-	r, tick := WorstRecovery(c, h, state), time.Duration(c.BlockTime)
+// AbsenceLacking is by how many ticks the worst recovery outlasts the absence budget of c, on a chain that was founded with some constants.
+func AbsenceLacking(c, founded chain.Constants, h Hardware, custom bool) (ticks uint64) {
+	r, tick := WorstRecovery(c, h, stateUnder(c, founded, custom)), time.Duration(c.BlockTime)
 	return uint64((max(r.Total()-r.Budget, 0) + tick - 1) / tick)
 }
