@@ -211,3 +211,45 @@ func TestALeaderThatDiesBetweenAnOfferAndItsCommitPaysNothingTwice(t *testing.T)
 		}
 	})
 }
+
+// The leader's wait leaves a slow seat less time to vote on the committed epoch. This one never does, and no seat proves an early page.
+func TestAVoteThatMissesItsAppendixCountsInTheNextBlock(t *testing.T) { // bug 3920
+	simulate(t, func(t *testing.T) {
+		var slow atomic.Bool
+		s := newOfferedStream(t, func(ctx context.Context, seat int, _ *reply) {
+			if seat == 1 && slow.Load() {
+				wait.For(ctx, 1500*time.Millisecond)
+			}
+		})
+		s.spreadOut()
+		s.warmUp()
+		slow.Store(true)
+		s.votes = func(seat int) chain.Vote {
+			if seat == 1 {
+				return chain.Vote{}
+			}
+			return s.trueVote()
+		}
+		s.requireTicks(20)
+		s.requirePaid(18, 1)
+	})
+}
+
+// A seat that replies at the last moment makes every block that much later, but each then pays its own withdrawals.
+func TestASeatThatRepliesJustInTimeCostsNoBlockAndNoTick(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newOfferedStream(t, func(ctx context.Context, seat int, _ *reply) {
+			if seat == 1 {
+				wait.For(ctx, 550*time.Millisecond)
+			}
+		})
+		s.warmUp()
+		accepted := func() float64 { return s.metric(s.leader, `offer_seconds_sum{result="accepted"}`) }
+		before := accepted()
+		s.requireTicks(20)
+		s.requirePaid(19, 0)
+		if waited := accepted() - before; waited < 19*0.55 || waited > 20*0.6 {
+			t.Errorf("the leader has waited for %.2f s in 20 blocks", waited)
+		}
+	})
+}

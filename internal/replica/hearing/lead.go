@@ -98,8 +98,8 @@ type Entry struct {
 	Move chain.Move
 	// Playing is set for a claim or a vote, which is to be dropped if the seat has had its key replaced since.
 	Playing chain.Key
-	// ByNextKey marks a vote whose key the seat does not have yet, and whose signature has not been checked. See Seat.NextKeyVotes.
-	ByNextKey bool
+	// Unchecked marks a vote that was never pooled, so its signature has not been checked. See Seat.NextKeyVotes and lead.addOfferedVotes.
+	Unchecked bool
 }
 
 // Cut takes the moves for the next block off the queue. A tick leaves none behind. Blocks never wait for a round.
@@ -119,6 +119,7 @@ func (h *Hearer) Cut() Lane {
 		}
 	}
 	lane.EarlyPages, lane.MaySettle = l.early.list(), l.answered
+	l.addOfferedVotes(&lane)
 	l.queue, l.building, l.begun = slices.Delete(l.queue, 0, taken), true, true
 	return lane
 }

@@ -10,7 +10,7 @@ func (s *Seat) NextKeyVotes() (votes []Entry) {
 	for _, l := range s.lines {
 		if vote, next := l.backing.Vote, l.backing.NextKeyVote; vote.Valid() && next.Key != (chain.Key{}) && next.Key != s.Playing {
 			tally := chain.Tally{Vote: vote.Vote, Signers: []chain.Signer{{Signature: next.Signature}}}
-			votes = append(votes, Entry{Seat: s.Owner, Move: tally, Playing: next.Key, ByNextKey: true})
+			votes = append(votes, Entry{Seat: s.Owner, Move: tally, Playing: next.Key, Unchecked: true})
 		}
 	}
 	return votes

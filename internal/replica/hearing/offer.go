@@ -16,9 +16,9 @@ import (
 // It sends the offer on its own lines. If some elector has none that is free, the other replicas pass the offer to that one, and its vote back.
 //
 // Nothing is promised of an offer. No round waits for it, and no turn, slot or bucket depends on a reply.
-// A seat that does not reply votes on the committed epoch, as if there had been no offer.
+// A seat that does not reply votes on the committed epoch, as if there had been no offer. A reply that is too late for the appendix goes in the next block.
 //
-// No signature is checked here. The rules check each, and a seat that sends a false one only spoils the offer, as it could by silence.
+// No signature is checked here. The leader or the rules check each, and a seat that sends a false one only spoils the offer, as it could by silence.
 
 const (
 	// mostMisses is how many offers in a row may fail before the leader stops waiting. It goes on making them, and waits again once one would have succeeded.
@@ -56,6 +56,31 @@ type offering struct {
 	until    time.Duration
 	ends     map[chain.StateRoot]*Acceptance
 	accepted *Acceptance // It is nil unless all have voted in time.
+	// untallied has the votes since the last cut, by owner, however late they came.
+	untallied map[chain.Key]chain.Tally
+}
+
+// addOfferedVotes gives a lane the votes and pages of an offer whose block had no appendix. The leader's wait has delayed the commit,
+// so a slow seat's vote on the committed epoch might miss this block too. A vote that a seat has in the lane already is never displaced.
+func (l *lead) addOfferedVotes(lane *Lane) {
+	o, list := l.offering, l.next.List
+	if o == nil || list.Votes == nil || list.Votes.Confirmed >= o.Epoch {
+		return
+	}
+	for _, e := range lane.Votes {
+		if _, covers := e.Move.(chain.Tally).Vote.On(o.Epoch); covers {
+			delete(o.untallied, e.Seat)
+		}
+	}
+	for _, seat := range list.Seats {
+		if vote, voted := o.untallied[seat.Owner]; voted {
+			lane.Votes = append(lane.Votes, Entry{Seat: seat.Owner, Move: vote, Playing: seat.Playing, Unchecked: true})
+		}
+	}
+	clear(o.untallied)
+	for _, a := range o.ends { // The rules refuse the pages of any end that they have not settled.
+		lane.EarlyPages = append(lane.EarlyPages, a.Pages...)
+	}
 }
 
 // laggards lists the electors that have not voted in time for the end that most have.
@@ -113,7 +138,7 @@ func (h *Hearer) MakeOffer(o Offer, seats []*Seat) (_ Relay, wait bool) {
 		}
 	}
 	relay.Pages = nil // Only votes come back that way.
-	l.offering = &offering{Offer: o, until: h.now + o.Patience, ends: map[chain.StateRoot]*Acceptance{}}
+	l.offering = &offering{Offer: o, until: h.now + o.Patience, ends: map[chain.StateRoot]*Acceptance{}, untallied: map[chain.Key]chain.Tally{}}
 	return relay, l.misses < mostMisses
 }
 
@@ -210,6 +235,7 @@ func (h *Hearer) takeOfferedVote(owner chain.Key, m chain.Tally) {
 	if m.Vote.Start != o.Start || m.Vote.Epochs[0].Inputs != o.Inputs || !slices.Contains(o.Electors, owner) {
 		return
 	}
+	o.untallied[owner] = m
 	if h.Log.Debug("holds a vote on an offer", "seat", owner, "epoch", o.Epoch); h.now > o.until {
 		return
 	}

@@ -183,3 +183,24 @@ func TestAnOffersPageIsAskedOfTheSeatThatLastProvedOne(t *testing.T) {
 		}
 	}
 }
+
+// A seat's backing is what the guarantee covers, so a vote on an offer must never take its place in a block.
+func TestTheNextBlockGetsTheLateVotesOnAnOfferOfSeatsThatHaveGivenNoOther(t *testing.T) {
+	list := votingList()
+	b := leading(t, list)
+	backed, slow := b.connectSigned(votingFor(2)), b.connect(list.Seats[1].Owner, truth)
+	b.ask(backed)
+	o, vote := offerTo(honest, list.Seats[1].Owner), voteOnOffer(trueEnd)
+	o.Epoch, vote.Vote.First = list.Votes.Confirmed+1, list.Votes.Confirmed+1
+	b.MakeOffer(o, b.seats)
+	b.pass(o.Patience + ms)
+	b.reply(backed, vote)
+	b.reply(slow, vote)
+	votes := b.Cut().Votes
+	if b.Accepted() != nil || len(votes) != 2 || votes[0].Seat != honest || votes[0].Unchecked || votes[1].Seat != list.Seats[1].Owner || !votes[1].Unchecked {
+		t.Fatalf("the lane has %+v", votes)
+	}
+	if again := b.Cut().Votes; len(again) > 0 {
+		t.Errorf("the lane after has %+v", again)
+	}
+}

@@ -18,7 +18,7 @@ import (
 //
 // A block takes one vote from each seat, so the vote that goes furthest is tried first.
 func (l *Leader) tally(d *ledger.Draft, votes []hearing.Entry) (refused bool) {
-	for _, same := range groupVotes(slices.DeleteFunc(slices.Clone(votes), l.uselessNextKey)) {
+	for _, same := range groupVotes(slices.DeleteFunc(slices.Clone(votes), l.useless)) {
 		m := chain.Tally{Vote: voteOf(same[0])}
 		wants := d.Wants(m.Vote)
 		for _, e := range same {
@@ -40,9 +40,9 @@ func (l *Leader) tally(d *ledger.Draft, votes []hearing.Entry) (refused bool) {
 	return refused
 }
 
-// uselessNextKey reports whether a vote is by a next key that the owner has not named, or is forged. Only a rekey can cause a signature to be checked.
-func (l *Leader) uselessNextKey(e hearing.Entry) bool {
-	if !e.ByNextKey {
+// useless reports whether an unchecked vote is by a key that the owner has not named, or is forged. Only a rekey or a missed offer can cause a signature to be checked.
+func (l *Leader) useless(e hearing.Entry) bool {
+	if !e.Unchecked {
 		return false
 	}
 	rules := l.Applied.Ledger

@@ -33,7 +33,7 @@ func TestARekeysBlockSettlesByTheNewKeysVoteAndNeverByTheOldOnes(t *testing.T) {
 		}
 		lane := hearing.Lane{Tick: true, MaySettle: true, Votes: []hearing.Entry{
 			{Seat: owner, Playing: owner, Move: signedBy(old)},
-			{Seat: owner, Playing: replicatest.Account(next), Move: signedBy(c.signer), ByNextKey: true},
+			{Seat: owner, Playing: replicatest.Account(next), Move: signedBy(c.signer), Unchecked: true},
 		}}
 
 		d := l.Draft(0)
