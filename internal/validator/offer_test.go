@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -213,5 +214,48 @@ func TestVotesOnAnOfferThatItsHeadHasOvertaken(t *testing.T) {
 		o, truth := w.offerOf(abi.Withdraw, 1)
 		w.votingBlock(ends)
 		w.expectReply(o, truth)
+	}, voting)
+}
+
+// stuckHistories has every history stand still at its end, until its epoch's run is stopped or the test is over.
+type stuckHistories struct {
+	slog.Handler
+	until <-chan struct{}
+	stuck *atomic.Bool
+}
+
+func (stuckHistories) Enabled(context.Context, slog.Level) bool { return true }
+
+func (l stuckHistories) Handle(ctx context.Context, r slog.Record) error {
+	if r.Message == "executed an epoch" && l.stuck.Load() {
+		select {
+		case <-l.until:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// Its histories take longer than a block, as on a machine with few cores under a heavy load.
+func TestNoVoteWaitsForTheHistoryOfASettledEpoch(t *testing.T) { // bug 3921
+	play(t, func(w *world) {
+		w.othersAgree()
+		o, _ := w.options()
+		finish, ends := make(chan struct{}), map[uint64]chain.StateRoot{}
+		var stuck atomic.Bool
+		o.Log = slog.New(stuckHistories{slog.DiscardHandler, finish, &stuck})
+		p := w.start(o)
+		w.blocks(3)
+		w.calmly(3, ends)
+		stuck.Store(true)
+		defer close(finish)
+		for range 100 {
+			if b := w.votingBlock(ends); b.Outcome.Confirmed == nil {
+				w.Fatalf("block %d settles nothing", b.Height)
+			}
+		}
+		if s := p.Status(); s.Alarm != "" || s.ReplayedEpochs > 0 || w.tokens() != 46 {
+			w.Errorf("it has %d tokens, and its status is %v", w.tokens(), s)
+		}
 	}, voting)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cputime"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -14,7 +15,7 @@ import (
 
 // A vote needs only an epoch's end, which takes a fraction of the time of its history. A preview is such an end, worked out
 // from an offer (offer.go) or ahead of the history. It is only a memo: these inputs lead to this end, whatever the ledger does.
-// So the holdings never take one, and the loop votes by one only when a head names the very same inputs.
+// So the loop votes by one only when a head names the very same inputs, and holds its end only once the ledger has confirmed that too.
 
 // preview never changes once it is kept.
 type preview struct {
@@ -69,6 +70,24 @@ func (f *follower) previewVote() chain.Vote {
 		return chain.Vote{}
 	}
 	return p.vote(f.options.Seat.Chain)
+}
+
+// dropSettledHistories stops the history of an epoch that votes have settled, once the next is closed and waits for its end. The preview has that end.
+// No game can ask about the settled epoch, and the next one's vote and claim are due. A history that has a winner to be compared with goes on.
+func (f *follower) dropSettledHistories() {
+	a := f.agenda
+	for epoch, r := range f.runs {
+		if !r.proves || epoch > a.Confirmed || epoch+1 == a.open.Epoch || a.namesWinner(epoch) || f.suspects[epoch] {
+			continue
+		}
+		said, _ := a.inputs(epoch)
+		end, _ := a.end(epoch)
+		if p := f.findPreview(func(p *preview) bool { return p.inputs == said && p.end.Root() == end }); p != nil && r.from == said.start {
+			f.log.Debug("dropped the history of a settled epoch", "epoch", epoch)
+			f.endRun(epoch)
+			f.keepEnd(result{inputs: said, end: p.end, money: p.money}, r.basis, seatwire.Winner{})
+		}
+	}
 }
 
 // previewedPage proves a page of an epoch whose history is still being made, or returns nil. The seat has voted by then, so the leader asks at once, and only once in a round.

@@ -186,6 +186,12 @@ func (f *follower) executed(res result, from basis) {
 		f.handover = handover{res.live, epoch, basis{max(epoch, from.trusted), from.lie}}
 		return
 	}
+	f.keepEnd(res, from, claim)
+}
+
+// keepEnd holds the state at the end of a result, with the history that led to it, if one was made.
+func (f *follower) keepEnd(res result, from basis, claim seatwire.Winner) {
+	epoch := res.inbox.Epoch
 	if start := f.states[epoch-1]; start != nil && start.Root() == res.start {
 		from = start.basis // A check may have ended meanwhile.
 	}
