@@ -34,6 +34,7 @@ func (a *Attacker) takeSeats(ctx context.Context, replicas []string) (_ *seats, 
 			return nil, err
 		}
 	}
+	a.offered.end = a.executor.state // The first offer may start there. No seat is connected yet, and no block has been taken.
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, squad := range a.squads {

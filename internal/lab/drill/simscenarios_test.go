@@ -30,6 +30,23 @@ func TestScenariosOnASimulatedCluster(t *testing.T) {
 	}
 }
 
+// A withdrawal that misses its offer waits for up to 4 s. None may, from the chain's first epoch on, or once a new leader serves.
+func TestTheFirstOffersOfAChainAndOfALeaderAreAccepted(t *testing.T) { // bug 3922
+	const text = `
+preset = "continuous"
+seed = 71
+accounts = 1000
+seats = [{ count = 3 }]
+load.phase = [{ for_s = 24, per_s = 100 }]
+fault = [{ at_s = 12, who = "leader", action = "kill", for_s = 6 }]
+expect.wait = [{ until_s = 10, max_s = 2.5 }, { from_s = 13, max_s = 2.5 }]
+`
+	out, random := t.TempDir(), rand.New(rand.NewPCG(1, 0))
+	simnet.Test(t, func(t *testing.T) {
+		simulate(t, text, out, random, func(w *world) { w.playOwn(t, random) })
+	})
+}
+
 // playOwn plays the scenario's listings, and its faults, which may only kill the leader or wipe the validator.
 func (w *world) playOwn(t *testing.T, random *rand.Rand) {
 	var listings sync.WaitGroup
