@@ -82,7 +82,7 @@ type work struct {
 type epoch struct {
 	closing, paying line
 	blocks          int    // It was paid so many blocks after its close.
-	works           []work // These validators' votes reached the leader.
+	works           []work // These seats' votes reached the leader.
 	missing         int    // So many others' did not.
 }
 
@@ -104,26 +104,42 @@ func epochsOf(logs []process, by path, from, to uint64) (epochs []epoch) {
 	return epochs
 }
 
+// worksOn has one work for each seat. The leader logs only the first vote of a seat's validators, so that is the work of the first to have the end.
 func worksOn(number uint64, by path, leader process, logs []process) (works []work, missing int) {
+	seats, places := map[string]bool{}, map[string]int{}
 	for _, v := range logs {
 		if v.seat == "" {
 			continue
 		}
-		w := work{name: v.name, history: v.events[event{"", number, hasHistory}]}
-		for step := range voted {
-			w.at[step] = v.events[event{"", number, by[step]}]
+		seats[v.seat] = true
+		w := workOn(number, by, leader, v)
+		switch place, known := places[v.seat]; {
+		case slices.ContainsFunc(w.at[:], func(l line) bool { return l.Time.IsZero() }):
+		case !known:
+			places[v.seat], works = len(works), append(works, w)
+		case w.at[executed].Time.Before(works[place].at[executed].Time):
+			works[place] = w
 		}
-		if end := &w.at[executed]; end.Time.IsZero() && by == byHead {
-			*end = w.history
-		} else if !end.Time.IsZero() && end.Time.Before(w.at[fetched].Time) { // It has the end from an offer that was missed.
-			*end = w.at[fetched]
-		}
-		w.at[voted] = leader.events[event{v.seat, number, by[voted]}]
-		if slices.ContainsFunc(w.at[:], func(l line) bool { return l.Time.IsZero() }) {
-			missing++
-			continue
-		}
-		works = append(works, w)
 	}
-	return works, missing
+	return works, len(seats) - len(works)
+}
+
+// workOn leaves a step zero if it was not logged.
+func workOn(number uint64, by path, leader, v process) work {
+	w := work{name: v.name, history: v.events[event{"", number, hasHistory}]}
+	for step := range voted {
+		w.at[step] = v.events[event{"", number, by[step]}]
+	}
+	w.at[voted] = leader.events[event{v.seat, number, by[voted]}]
+	end := &w.at[executed]
+	if end.Time.IsZero() && by == byHead {
+		*end = w.history
+	}
+	if !end.Time.IsZero() && end.Time.Before(w.at[fetched].Time) { // It has the end by the other path, so its vote waits for no inbox.
+		if end.Time.Before(w.at[heard].Time) {
+			*end = w.at[heard]
+		}
+		w.at[fetched] = *end
+	}
+	return w
 }

@@ -60,3 +60,25 @@ func TestAnEpochThatItsOwnBlockPaysIsReportedByItsOffer(t *testing.T) {
 		}
 	}
 }
+
+// In each case the leader holds the vote 40 ms after the work that led to it, and before some other line of the seat's.
+func TestAVoteIsTimedFromTheWorkThatLedToIt(t *testing.T) { // bug 3923
+	validator := func(heard, fetched, executed int) process {
+		return readLog("v", []byte(logged(0, "serving", `"seat":"s"`)+logged(heard, "heard that an epoch is closed", `"epoch":7`)+
+			logged(fetched, "has an epoch's inbox", `"epoch":7`)+logged(executed, "has an epoch's end", `"epoch":7`)))
+	}
+	const block = `"build":10000000,"commit":90000000,"closed":%d,"paid":%d`
+	leader := readLog("r", []byte(logged(100, "committed", fmt.Sprintf(block, 6, 5))+logged(2100, "committed", fmt.Sprintf(block, 7, 6))+
+		logged(2340, "holds a vote", `"epoch":7,"seat":"s"`)+logged(4100, "committed", fmt.Sprintf(block, 8, 7))))
+	for name, logs := range map[string][]process{
+		"a slower twin":               {validator(2150, 2250, 2900), validator(2150, 2250, 2300)},
+		"a twin that is down":         {readLog("v", []byte(logged(0, "serving", `"seat":"s"`))), validator(2150, 2250, 2300)},
+		"an end from before the head": {validator(2300, 2500, 2090)},
+		"an end from after the head":  {validator(2150, 2500, 2300)},
+	} {
+		got := report(epochsOf(append(logs, leader), byHead, 1, 9))
+		if !strings.Contains(got, "| the leader holds its vote | 40.0 |") || !strings.Contains(got, " 0 votes are missing") || strings.Contains(got, "| -") {
+			t.Errorf("with %s:\n%s", name, got)
+		}
+	}
+}
