@@ -34,9 +34,12 @@ func (a *Attacker) takeSeats(ctx context.Context, replicas []string) (_ *seats, 
 			return nil, err
 		}
 	}
-	a.offered.end = a.executor.state // The first offer may start there. No seat is connected yet, and no block has been taken.
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	// The seats need this state for their first offer. With lies to tell they pass that one, since no group has been given its epoch yet.
+	if len(a.squads) == 0 {
+		a.offered.end = a.executor.state
+	}
 	for _, squad := range a.squads {
 		for _, member := range squad.members {
 			s.connect(way{signer: member})
