@@ -18,6 +18,7 @@ const (
 	Floor        = "floor" // It has the state at the floor, and those that will be.
 	SpareGenesis = "genesis.zip"
 	Roster       = "roster"
+	Ration       = "ration.v1" // It has the buckets of package room, once the disks have been short.
 )
 
 // FormatTrial gives a new data directory the log of a chain that has just been founded, so that a trial starts with no consent.

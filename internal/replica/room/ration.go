@@ -15,7 +15,7 @@ import (
 // An account that has rested needs no token for its free withdrawal, but it still spends one. A rest is as long as
 // the bucket needs to serve every account, so the debt never passes one exodus. See journal/rationing-the-disks.md.
 
-// buckets is the state of both. Only a leader spends, and every replica copies it from its peers, so that it outlives terms and restarts.
+// buckets is the state of both. Only a leader spends, and every replica copies it from its peers and stores it, so that it outlives terms and restarts.
 type buckets struct {
 	Height                 uint64  // This is the last block that spent from them.
 	FreeFullAt, PaidFullAt float64 // They will be full again at these heights.
@@ -29,6 +29,18 @@ func (b buckets) merged(other buckets, next uint64) (all buckets) {
 		}
 	}
 	return all
+}
+
+func (g *Guard) mergeBuckets(other buckets, next uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.buckets = g.buckets.merged(other, next)
+}
+
+func (g *Guard) bucketsNow() buckets {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.buckets
 }
 
 // Ration is what users may add to the block at a height, which lies in a period of so many blocks.

@@ -16,8 +16,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // advised has the sizes of disk that the runbook asks for.
@@ -158,7 +160,7 @@ func TestAnExodusFitsTheBucketsAndANewLeaderDoesNotRefillThem(t *testing.T) {
 		const height = 100
 		run := func(peers peerport.Peers) *Guard {
 			g := &Guard{
-				Disk: diskOfSize{bytes: 1e12}, Held: func() uint64 { return 3e12 },
+				Disk: diskOfSize{vfs.NewMem(), 1e12}, Held: func() uint64 { return 3e12 },
 				Replicas: 3,
 				Height:   func() uint64 { return height }, Log: slog.New(slog.DiscardHandler),
 			}
@@ -192,25 +194,41 @@ func TestNoRationSlowsFreeWithdrawalsBelowTheirPromise(t *testing.T) { // bug 24
 	}
 }
 
-func TestARestartOfEveryReplicaDoesNotRefillTheBuckets(t *testing.T) {
-	bug := known.Bug(t, 2893)
-	synctest.Test(t, func(t *testing.T) {
-		const height = 100
-		disk := diskOfSize{bytes: 1e12}
-		start := func() *Guard {
-			g := &Guard{Disk: disk, Held: func() uint64 { return 3e12 }, Replicas: 1, Height: func() uint64 { return height }, Log: slog.New(slog.DiscardHandler)}
-			g.SetNeeds(Needs{ForRations: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous())})
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			if err := g.Run(ctx, peerport.Peers{}); err != nil {
-				t.Fatal(err)
+func TestARestartOfEveryReplicaDoesNotRefillTheBuckets(t *testing.T) { // bug 2893
+	const height = 100
+	for name, after := range map[string]struct {
+		height  uint64
+		damaged bool
+	}{"a restart": {height: height}, "a crash that lost blocks": {height: height - 50}, "a damaged file": {height, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := diskOfSize{vfs.NewMem(), 1e12}
+			run := func(height uint64, meanwhile func(*Guard)) *Guard {
+				g := &Guard{Disk: disk, Held: func() uint64 { return 3e12 }, Replicas: 1, Height: func() uint64 { return height }, Log: slog.New(slog.DiscardHandler)}
+				g.SetNeeds(Needs{ForRations: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous())})
+				ctx, cancel := context.WithTimeout(t.Context(), every+time.Second)
+				defer cancel()
+				time.AfterFunc(time.Second, func() { meanwhile(g) })
+				if err := g.Run(ctx, peerport.Peers{}); err != nil {
+					t.Fatal(err)
+				}
+				return g
 			}
-			return g
-		}
-		before := start()
-		before.Spend(height, before.Ration(height, 1, 1800), rates.Ration{})
-		if got, want := start().Ration(height+1, 1, 1800), before.Ration(height+1, 1, 1800); got != want {
-			bug.Errorf("it gives %+v, and not %+v", got, want)
-		}
-	})
+			var full rates.Ration
+			want := run(height, func(g *Guard) {
+				full = g.Ration(height, 1, 1800)
+				g.Spend(height, full, rates.Ration{})
+			}).Ration(height+1, 1, 1800)
+			if after.height < height {
+				want = rates.Ration{} // They are as empty as when they were stored.
+			}
+			if after.damaged {
+				if want = full; storage.Write(disk, datadir.Ration, []byte("short")) != nil {
+					t.Fatal("cannot damage the file")
+				}
+			}
+			if got := run(after.height, func(*Guard) {}).Ration(after.height+1, 1, 1800); got != want {
+				t.Errorf("after %s it gives %+v, and not %+v", name, got, want)
+			}
+		})
+	}
 }

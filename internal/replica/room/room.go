@@ -48,7 +48,7 @@ type Guard struct {
 	Disk     vfs.FS
 	Dir      string
 	Replicas int
-	Height   func() uint64 // It gives this replica's last block, and is needed only if there are peers.
+	Height   func() uint64 // It gives this replica's last block, and is needed only if there are peers or stored buckets.
 	Log      *slog.Logger
 	// Compaction, if set, is how many bytes the index may write before it deletes any. That grows with the index.
 	Compaction func() uint64
@@ -183,10 +183,7 @@ func (g *Guard) ask(ctx context.Context, peers peerport.Peers, index int) {
 		return errors.Join(binary.Read(from, binary.LittleEndian, &s), binary.Read(from, binary.LittleEndian, &report))
 	})
 	g.note(index+1, s, report.Tight)
-	next := g.Height() + 1
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.buckets = g.buckets.merged(report.Buckets, next)
+	g.mergeBuckets(report.Buckets, g.Height()+1)
 }
 
 func (g *Guard) note(replica int, s, tight state) {
@@ -203,12 +200,13 @@ func (g *Guard) note(replica int, s, tight state) {
 	}
 }
 
-// Run measures this disk and asks the peers about theirs, until ctx ends. Each has a goroutine, since any may hang.
+// Run measures this disk, asks the peers about theirs, and stores the buckets, until ctx ends. Each has a goroutine, since any may hang.
 func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 	g.states, g.tight = map[int]state{}, map[int]state{}
-	var asking sync.WaitGroup
+	var tasks sync.WaitGroup
+	tasks.Go(func() { g.storeBuckets(ctx) })
 	for i := range peers.IDs {
-		asking.Go(func() {
+		tasks.Go(func() {
 			for ; ctx.Err() == nil; wait.For(ctx, every) {
 				g.ask(ctx, peers, i)
 			}
@@ -224,7 +222,7 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 		g.own.Store(&m)
 		g.note(0, g.ownState(), g.ownTightness())
 	}
-	asking.Wait()
+	tasks.Wait()
 	return nil
 }
 
@@ -233,9 +231,7 @@ func (g *Guard) ownState() state { return g.stateOf(g.own.Load()) }
 // Mount has the handler of the peers' port say how this disk stands.
 func (g *Guard) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+path, func(w http.ResponseWriter, _ *http.Request) {
-		g.mu.Lock()
-		report := rationReport{g.ownTightness(), g.buckets}
-		g.mu.Unlock()
+		report := rationReport{g.ownTightness(), g.bucketsNow()}
 		_ = binary.Write(w, binary.LittleEndian, g.ownState()) // The peer asks again.
 		_ = binary.Write(w, binary.LittleEndian, report)
 	})

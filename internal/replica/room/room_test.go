@@ -34,7 +34,7 @@ func TestAReplicaSaysOnceThatItsEmptyDiskIsTooSmall(t *testing.T) {
 			var said bytes.Buffer
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			g := Guard{Disk: diskOfSize{bytes: size}, Replicas: 1, Log: slog.New(slog.NewTextHandler(&said, nil))}
+			g := Guard{Disk: diskOfSize{vfs.NewMem(), size}, Replicas: 1, Log: slog.New(slog.NewTextHandler(&said, nil))}
 			g.SetNeeds(Needs{Needed: applied.DefaultRetention.MostBytes(chain.Reference())})
 			if err := g.Run(ctx, peerport.Peers{}); err != nil || g.Refusing() {
 				t.Errorf("it ended with %v, and refusing is %t", err, g.Refusing())
@@ -93,7 +93,7 @@ func (failingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestADiskThatCannotBeMeasuredHasNoRoom(t *testing.T) { // bug 1841
-	for _, disk := range []vfs.FS{failingDisk{}, diskOfSize{}} {
+	for _, disk := range []vfs.FS{failingDisk{vfs.NewMem()}, diskOfSize{FS: vfs.NewMem()}} {
 		synctest.Test(t, func(t *testing.T) {
 			var said bytes.Buffer
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -127,7 +127,7 @@ func TestAStoreOnADiskOfItsOwnHasAReserveToo(t *testing.T) { // bug 2347
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			g := Guard{Disk: fullMount{dir: dir}, Dir: "/data", Replicas: 1, Log: slog.New(slog.DiscardHandler)}
+			g := Guard{Disk: fullMount{vfs.NewMem(), dir}, Dir: "/data", Replicas: 1, Log: slog.New(slog.DiscardHandler)}
 			if err := g.Run(ctx, peerport.Peers{}); err != nil || g.Refusing() != (dir != "/other") {
 				t.Errorf("with %s full it ended with %v, and refusing is %t", dir, err, g.Refusing())
 			}
