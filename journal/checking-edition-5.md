@@ -43,6 +43,14 @@ That takes nothing from users but some ticks of the longest wait. The flood test
 **More than 400 seats (bug 3383, open).** Votes allow at most 400, and `seats` never falls. So such a continuous chain cannot reach edition 5 at all, and a flood can stall its repair more easily than at `fb3032d8`.
 No preset has so many. Letting `seats` fall needs a rule for the seats that are taken, and was not tried.
 
+An amendment that first lowers `seats` is no way out: every edition refuses it, and a released edition cannot change. So the fall would have to come with edition 5 itself. These were weighed, and none was built:
+
+| option | why not |
+|---|---|
+| Let `seats` fall to 400, and enact that only while at most 400 are taken. | Whoever holds the 401st seat could then veto the repair, which is what the bug is about. |
+| Let it fall, and vacate the surplus. | A rule must pick who loses a seat, and might pick the only honest one. |
+| Let the chain keep its seats under votes. | A block's tallies could reach 9 MB with 4,096 seats, where 400 keep them under 1 MiB. The bound on a commit would have to be measured again. |
+
 ## The tests that were replaced
 
 - Those that went with the gate tested its flags. The flood test that replaces them played only guests with no refunds, where they had played both contracts. It now plays both under `KESTREL_LONG=1`.

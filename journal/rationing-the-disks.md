@@ -26,7 +26,7 @@ A first try counted a full outbox of pages in every game, and asked for 4,054 GB
 
 **What is left.**
 
-- When all replicas are down at once, the buckets are full again. That can cost 17 GB each time.
+- A restore from a backup fills the buckets again, which can cost 17 GB. So did [a restart of all replicas](bugs/bug-2893-a-restart-refills-the-ration.md), until each stored them.
 - A leader of an earlier release rations nothing.
 
 ## When it begins

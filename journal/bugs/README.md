@@ -708,7 +708,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [2824](bug-2824-a-snapshot-lost-its-mark.md): an emptied replica's snapshots lacked the mark of a hold.
 - [2826](bug-2826-a-failed-init-blocked-its-retry.md): a failed `init` blocked its retry.
 - [2892](bug-2892-a-full-queue-keeps-out-the-cover.md): a full queue keeps out the deposit that covers a shortfall.
-- [2893](bug-2893-a-restart-refills-the-ration.md): restarting every replica refills the ration.
+- [2893](bug-2893-a-restart-refills-the-ration.md): restarting every replica refilled the ration.
 - [2825](bug-2825-an-old-client-cannot-read-a-refusal.md): an old client cannot read a new refusal.
 - [3260](bug-3260-a-new-line-could-not-follow-an-old-call.md): a new connection could not follow an old call, so a round could count without the seat.
 - [3340](bug-3340-wrong-ends-refill-a-bucket.md): votes for wrong ends refill an empty bucket.

@@ -19,3 +19,6 @@ It learns of replaced keys from its peers' handshakes, as a replica with a lost 
 `TestAReplicaWhoseDiskHangsAtItsStartRelaysThroughOnePeer` is marked for that.
 
 **What was tried.** In `a511fc4d` one peer carried the relay's handshakes to the others. We thought that this trusted the carrier with nothing, but it chose who answered ([bug 2701](bug-2701-a-carrier-chose-the-majority.md)), so that was undone.
+
+**Why it is left.** The test asks a relay that can read nothing to link through one peer, and bug 2480's test asks it to refuse a lone holder of a replaced key. The relay sees the same in both.
+Only something new could tell them apart, such as a fresh statement of the roster that a majority has signed and one peer may carry. Three replaced keys could forge even that, as in bug 2701. Validators that reach any other replica are not affected.
