@@ -99,3 +99,9 @@ func (term *terminal) losing(call string) string {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	})
 }
+
+func TestARowInDollarsNamesNoAsset(t *testing.T) { // bug 3984
+	term := startChain(t)
+	term.payroll(1)
+	term.run(`kestrel payout rows.csv --json | jq -c '[.amount, .asset, .units]'`, "[100,null,null]")
+}

@@ -34,6 +34,9 @@ func (w *Wallet) UseAsset(ctx context.Context, name string) (err error) {
 
 // shown is a sum as people read it. One whose asset has not been looked up is shown in bare units, with the asset's id.
 func (w *Wallet) shown(sum chain.Sum) chain.Amount {
+	if sum.Asset.IsZero() {
+		return chain.Denomination{}.Of(sum.Units)
+	}
 	if at := slices.IndexFunc(w.denominations, func(d chain.Denomination) bool { return d.ID == sum.Asset }); at >= 0 {
 		return w.denominations[at].Of(sum.Units)
 	}
