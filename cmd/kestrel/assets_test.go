@@ -224,3 +224,12 @@ func TestADevnetListsAnAssetAndItsTreasuryIssuesIt(t *testing.T) {
 		kestrel devnet --dir devnet$port --asset GBP:2 2>&1 || true`,
 		"100,000,010.00 EUR on the ledger, and 99,999,990.00 EUR in Kestrel", "4,005.000000000000 FINE on the ledger", "--asset asks for another")
 }
+
+func TestAKeyWithNoAccountIsToldToGetOne(t *testing.T) { // bug 3981
+	term := startWithAssets(t)
+	ann, me := term.newKey("ann"), term.run("kestrel key show $KESTREL_KEY")
+	for _, command := range []string{"bond", "asset mint 5 --asset EUR --to " + me} {
+		term.fail("kestrel "+command+" --key ann.key", "your own key has none in dollars", "kestrel pay "+ann)
+	}
+	term.fail("kestrel transfer "+ann+" 5 --asset EUR --max-account-fee 0", "the recipient have none in EUR")
+}

@@ -206,7 +206,7 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 In another terminal, try:
 
   export KESTREL_REPLICAS=%[5]s KESTREL_WATCHERS=%[8]s KESTREL_PROVIDERS=%[9]s KESTREL_KEY=%[7]s KESTREL_CHAIN=%[10]s
-  kestrel withdraw 25.00 --fast
+  kestrel withdraw 20.00 --fast
   kestrel withdraw 10.00 --wait
 %[11]s
 Ctrl-C stops it. Run it again to go on from where it stopped.

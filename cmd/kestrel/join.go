@@ -86,7 +86,8 @@ func (c *joinValidatorCmd) Run(ctx context.Context) error {
 	}
 	if err == nil {
 		fmt.Printf("\nIts twin has the same key, so that either can fail. Start that at another site:\n\n    kestrel validator --config %q\n", filepath.Join(twin, setup.ConfigFile))
-		fmt.Printf("\nThey wait for a seat. Where the key of %s is, run:\n\n    kestrel bond\n    kestrel playing-key %s\n", c.Owner, chain.KeyOf(playing))
+		fmt.Printf("\nThey wait for a seat. Its owner, %s, needs a bond and some fees on the ledger. With that key's file, run:\n\n"+
+			"    kestrel bond --key OWNER.key\n    kestrel playing-key --key OWNER.key %s\n", c.Owner, chain.KeyOf(playing))
 	}
 	return err
 }

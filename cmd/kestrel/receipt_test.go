@@ -109,3 +109,14 @@ func TestAReceiptFromBeforeARestoreFailsAgainstARecentOne(t *testing.T) { // bug
 	term.fail(verify+" lost.json --roster recent.json", "restored") // bug 1364
 	term.run(verify+" recent.json --roster lost.json", "$5.00 was paid")
 }
+
+func TestAReceiptOfAnOldBalanceSaysSo(t *testing.T) { // bug 3983
+	term := startWithAssets(t)
+	const ask = "kestrel receipt $(kestrel key show $KESTREL_KEY)"
+	if out := term.run(ask + " 2>&1"); strings.Contains(out, "present balance") {
+		t.Errorf("before any move it says:\n%s", out)
+	}
+	term.run("kestrel withdraw 25 --wait")
+	term.run(ask+" 2>&1", "may not be the present balance", "after epoch 0")
+	term.run(ask+" --json | jq -r .fact", "balance")
+}

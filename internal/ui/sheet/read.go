@@ -33,17 +33,45 @@ type Problem struct {
 // Problems are all that is wrong with a file's rows.
 type Problems []Problem
 
-const shownProblems = 20
+const shownCauses, shownRows = 20, 10
 
+// Error gives each cause once, so that one which most rows share hides no other.
 func (p Problems) Error() string {
-	var lines []string
-	for _, problem := range p[:min(len(p), shownProblems)] {
-		lines = append(lines, fmt.Sprintf("row %d: %s", problem.Line, problem.Cause))
+	var causes []string
+	rows, unshown := map[string][]int{}, 0
+	for _, problem := range p {
+		if rows[problem.Cause] == nil {
+			if len(causes) == shownCauses {
+				unshown++
+				continue
+			}
+			causes = append(causes, problem.Cause)
+		}
+		rows[problem.Cause] = append(rows[problem.Cause], problem.Line)
 	}
-	if len(p) > shownProblems {
-		lines = append(lines, fmt.Sprintf("and %d more", len(p)-shownProblems))
+	var lines []string
+	for _, cause := range causes {
+		lines = append(lines, nameRows(rows[cause])+": "+cause)
+	}
+	if unshown > 0 {
+		lines = append(lines, fmt.Sprintf("and %d more", unshown))
 	}
 	return strings.Join(lines, "\n")
+}
+
+func nameRows(rows []int) string {
+	if len(rows) == 1 {
+		return fmt.Sprint("row ", rows[0])
+	}
+	var numbers []string
+	for _, row := range rows[:min(len(rows), shownRows)] {
+		numbers = append(numbers, fmt.Sprint(row))
+	}
+	text := "rows " + strings.Join(numbers, ", ")
+	if len(rows) > shownRows {
+		text += fmt.Sprintf(" and %d more", len(rows)-shownRows)
+	}
+	return text
 }
 
 var errNoColumns = errors.New("no row names the columns reference, to and amount, or has just those three with an address in the middle; " +

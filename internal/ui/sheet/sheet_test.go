@@ -106,3 +106,14 @@ func TestNoPaymentIsPassedOverInsideACell(t *testing.T) { // bug 1363
 		t.Errorf("a note that only names an address gives %v", err)
 	}
 }
+
+func TestACauseThatMostRowsShareIsGivenOnceAndHidesNoOther(t *testing.T) { // bug 3982
+	var p Problems
+	for line := 2; line < 3002; line++ {
+		p = append(p, Problem{line, "no account"})
+	}
+	p = append(p, Problem{3002, "changed"})
+	if want := "rows 2, 3, 4, 5, 6, 7, 8, 9, 10, 11 and 2990 more: no account\nrow 3002: changed"; p.Error() != want {
+		t.Errorf("it says:\n%v", p)
+	}
+}

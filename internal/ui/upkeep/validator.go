@@ -68,6 +68,9 @@ func judgeValidator(seats *api.SeatsResponse, own answer, twin *answer, successo
 		return afterLeaving(seats, successor)
 	}
 	why := "no twin is named; give the address of the seat's other validator with --twin"
+	if successor != "" {
+		why = "its owner has not given up the seat; run kestrel unbond once the successor's bucket is full"
+	}
 	if twin != nil {
 		if why = twin.unfit(own, seat, seats.Height); why == "" {
 			return ValidatorAdvice{true, fmt.Sprintf("its twin is up to date, and reaches %d of %d replicas", twin.Validator.Paths, twin.Validator.Replicas)}

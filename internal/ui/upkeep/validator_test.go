@@ -28,6 +28,7 @@ func TestAValidatorMayStopOnlyIfItsTwinCanCarryOnOrItsSeatIsGone(t *testing.T) {
 		"does not vote on time":  {func(w *world) { vacate(w); w.seats.Seats[0].SilentTicks = 1 }, false},
 		"successor has no seat":  {func(w *world) { vacate(w); w.successor = "nobody" }, false},
 		"until it is vacated":    {func(w *world) { w.twin, w.seats.Seats[0].Resigned = nil, true }, false},
+		"run kestrel unbond":     {func(w *world) { w.twin, w.successor = nil, "next" }, false},
 		"no twin is named":       {func(w *world) { w.twin = nil }, false},
 		"its seat is not known":  {func(w *world) { w.own = answer{err: context.DeadlineExceeded} }, false},
 		"it is not a validator":  {func(w *world) { w.own.Key = "" }, false},

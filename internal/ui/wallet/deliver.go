@@ -56,7 +56,7 @@ func (w *Wallet) bid(ctx context.Context, j *job) (chain.Receipt, error) {
 	if errors.Is(err, chain.Locked) && j.mayResignInstead() {
 		return w.resignInstead(ctx, j)
 	}
-	return receipt, w.explainFailure(j, receipt, err)
+	return receipt, w.explainFailure(ctx, j, receipt, err)
 }
 
 var resignation = chain.Unstake{Amount: chain.WholeStake}
@@ -94,7 +94,7 @@ func (w *Wallet) printRequest(e chain.Envelope) error {
 }
 
 // explainFailure says what the owner can do about an order that was sent, and is not known to be saved.
-func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error {
+func (w *Wallet) explainFailure(ctx context.Context, j *job, receipt chain.Receipt, err error) error {
 	reason, refused := errors.AsType[chain.Reason](err)
 	switch {
 	case err == nil:
@@ -110,6 +110,8 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 		return errors.Join(err, w.report(receipt, ""))
 	case reason == chain.AccountTooDear:
 		err = fmt.Errorf("%w, with --max-account-fee", err)
+	case reason == chain.UnknownAccount && w.lacksAccount(ctx, j.order.Sender):
+		err = fmt.Errorf("%w; your own key has none in dollars, so first have someone run kestrel pay %s AMOUNT", err, j.order.Sender)
 	case reason == chain.UnknownAccount && !w.Asset.IsDollars():
 		err = fmt.Errorf("%w; you or the recipient have none%s, which kestrel balance --asset %s shows", err, inAsset(w.Asset), w.Asset.Symbol)
 	case reason == chain.UnknownAccount:
@@ -125,6 +127,12 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 		err = fmt.Errorf("%w; it takes %s on the ledger, and dollars there for its fee", err, w.Asset.Symbol)
 	}
 	return errors.Join(fmt.Errorf("refused as %w\n%s. The same command finishes that payment", err, j.pending()), w.report(receipt, ""))
+}
+
+// lacksAccount reports whether the ledger says that a key has no account in dollars.
+func (w *Wallet) lacksAccount(ctx context.Context, key chain.Key) bool {
+	answer, err := askOf(ctx, w, w.Ledger.Account, key)
+	return err == nil && answer.Account == nil
 }
 
 func (w *Wallet) retryAdvice() string {

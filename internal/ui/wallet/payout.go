@@ -385,7 +385,12 @@ func (w *Wallet) awaitRows(ctx context.Context, open []*RowResult) error {
 		if err := id.UnmarshalText([]byte(last.ID)); err != nil {
 			return err
 		}
-		if _, err := w.Ledger.AwaitWithdrawal(ctx, id, func(d *api.Withdrawal) { w.note("Row %d: %s", last.Row, d.Why) }); err != nil {
+		tell := func(d *api.Withdrawal) {
+			if d.Stage != api.Stage_STAGE_PAID { // The summary says that, of all the rows.
+				w.note("Row %d: %s", last.Row, d.Why)
+			}
+		}
+		if _, err := w.Ledger.AwaitWithdrawal(ctx, id, tell); err != nil {
 			return err
 		}
 		if err := w.lookUpSaved(ctx, open); err != nil {

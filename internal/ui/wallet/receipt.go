@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -51,7 +52,19 @@ func (w *Wallet) BalanceReceipt(ctx context.Context, key chain.Key) (*api.Signed
 	if _, err := w.purse(ctx, w.holder(key)); err != nil {
 		return nil, err
 	}
-	return gather(ctx, w, w.Ledger.BalanceReceiptOf, w.holder(key))
+	status, err := w.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := gather(ctx, w, w.Ledger.BalanceReceiptOf, w.holder(key))
+	if err != nil {
+		return nil, err
+	}
+	if epoch, err := strconv.ParseUint(signed.Statement["epoch"], 10, 64); err == nil && epoch < status.ConfirmedEpoch {
+		w.note("This may not be the present balance, which kestrel balance shows. Epoch %d is confirmed, but the newest state that the replicas have recorded is that of epoch %d.",
+			status.ConfirmedEpoch, epoch)
+	}
+	return signed, nil
 }
 
 // gather does not blame the settings for a timeout once some replica has answered.
