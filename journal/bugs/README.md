@@ -734,3 +734,6 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [4001](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): the wallet page repeated a call with no warning.
 - [4002](../one-decision-to-pay.md#the-page-had-a-decision-too-bugs-4000-to-4002): TypeScript's payout paid a forgotten row again if its first try was at height 0.
 - [4003](../one-decision-to-pay.md#a-deposit-slipped-in-under-a-notice-bug-4003): the wallet page stored a deposit just after it had said that no watcher vouches.
+- [3980](../a-strangers-first-day.md#bug-3980-a-rehearsal-made-no-tick-that-counts): a rehearsal's round clock stood for ever.
+- [3981 to 3983](../a-strangers-first-day.md#the-other-stumbles-worst-first): three messages misled a first user.
+- [3984](../a-strangers-first-day.md#bug-3984-a-payout-in-dollars-lost-the-ids-of-earlier-results): a payout in dollars named an asset, and lost the ids of earlier results.
