@@ -61,7 +61,7 @@ In the third run three machines were last in 22 of 33 epochs, and had lost 0.4 t
 | 10,000 | Blocks of over about 5,000 withdrawals are not offered, so each waits 1.2 s after its last vote. | An offer would pay about 1.1 s after the cut, if all five replicas shared the sending. But saving would then take over 3 s at the p99, and that is promised too. |
 | 20,000 | A validator of two cores spends a third of them, and fetching takes 370 ms. | The eight cores that a validator is meant to have. Or the end of a new epoch could go ahead of the history of a settled one. |
 
-None of these was tried.
+None of these was tried in those runs. [The last has since been built](the-slowest-payouts.md#votes-waited-for-a-history-that-nobody-needed).
 
 ## A full window, and 200 wipes
 
@@ -105,5 +105,5 @@ On the same build `broken-seats` and its counterweight `outvote` both passed who
 | | the leader's µs for each | 76, 72, 80 | 67, 65, 73 |
 | | a follower's | 54, 50, 54 | 47, 50, 52 |
 
-At 1,000 a second, each run had a block that missed its offer, which makes the p99. In a repeat on another machine that was the chain's second block, and no later one. The load begins at the first block, two seconds after the replicas, so the seats were probably still starting.
+At 1,000 a second, each run had a block that missed its offer, which makes the p99. In a repeat on another machine that was the chain's second block, and no later one. The load begins at the first block, two seconds after the replicas, so I guessed that the seats were still starting. [It was a fault of the stand-ins](the-slowest-payouts.md#a-chains-first-offer-was-always-missed).
 The processor times are over the whole short drill, its start included. They show a gain of about a tenth, and not the half that was the aim.

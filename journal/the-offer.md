@@ -41,7 +41,7 @@ On a good day nothing passes between the replicas. The validator keeps the offer
 The wait ends 0.6 s after the block was due. That leaves 0.4 s for the commit within the 3 s that saving may take. The round on that block then ends after the next cut, but a tick needs only the round before.
 
 **A validator's preview is only a memo.** It says that some inputs lead to some end. The loop uses one only when a head names those inputs, and the holdings still come from a history of the committed epoch.
-So the code that defends still runs for every epoch, though now after the payout. That costs the preview's processor time on top, which is about a sixth.
+So the code that defends still runs for every epoch, though now after the payout, and [unless the validator is too slow for that](the-slowest-payouts.md#votes-waited-for-a-history-that-nobody-needed). That costs the preview's processor time on top, which is about a sixth.
 
 **No epoch closes while one is pending, as before.** The bucket's allowance, the quota of claims and the bound of 700 blocks are all derived from the spacing of closes, and the bound has no room to spare.
 The harm was that a doubled epoch took twice as long to vote on, and so missed its block too. A preview now executes each block of an open epoch as it comes, so what is left after the close is one block's execution and the end's hashing.
@@ -85,7 +85,7 @@ Saving takes about 0.22 s longer. Its p99 was 2.63 s over a whole run with a sea
 - **Validators would have asked every replica about every old epoch.** Each keeps a note of its last claims, and drops the older ones when a head names the newest as pending. No head names these epochs so. Reading found that.
 - **A stand-in seat passed an offer, and then signed the same epoch,** because its spell ended during the leader's wait. It broke 17 s after the others in `broken-seats-small`, and cost a second window. Its conduct now goes by the time of the offer.
 - **Early pages were shared out once, when the last vote came.** A seat now votes before it has the history that earns it a turn, so the first might have been the only prover. The leader now goes on asking until each share has its provers.
-- **I expected a slow seat to cost exactly one block.** A seat that needs 1.2 s from the commit costs two, in the two blocks for which the leader waits in vain. `at-once` says so.
+- **I expected a slow seat to cost exactly one block.** A seat that needs 1.2 s from the commit costs two, in the two blocks for which the leader waits in vain. [That has been mended](the-slowest-payouts.md#a-slow-seat-cost-two-blocks-and-not-one).
 
 ## What was checked
 
