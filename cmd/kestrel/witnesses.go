@@ -2,15 +2,14 @@ package main
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -24,39 +23,23 @@ type witnessesCmd struct {
 	Vouch   witnessesVouchCmd   `cmd:"" help:"End the wait after an outage, if too few witnesses answer and no disk is old."`
 }
 
-type witnessesFlags struct {
-	authorityFlags
-	Replicas []string      `required:"" placeholder:"ADDR" help:"The replicas' public ports."`
-	Chain    chain.Hash    `placeholder:"ID" help:"The chain's id. With it, replicas of any other chain are refused."`
-	Timeout  time.Duration `default:"1m" env:"-" help:"How long to wait for the replicas."`
-	caFlag
-}
-
 // asAuthority calls do with the ledger's status, once it has checked that the key is this chain's authority.
-func (f witnessesFlags) asAuthority(ctx context.Context, do func(context.Context, *client.Client, *api.StatusResponse, setup.Issuer) error) error {
-	authority, err := f.authority(ctx)
-	if err != nil {
-		return err
-	}
-	ledger, _, err := f.dial(f.Replicas)
-	if err != nil {
-		return err
-	}
-	defer ledger.Close()
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	status, err := ledger.Status(ctx)
-	switch {
-	case err != nil:
-		return fmt.Errorf("asking the ledger: %w", err)
-	case f.Chain != (chain.Hash{}) && chain.ID(f.Chain) != status.ChainID():
-		return fmt.Errorf("the replicas serve chain %s, and not %s", status.Chain, f.Chain)
-	case status.Witnessing == nil:
-		return errors.New("only a continuous chain of rules 5 can have witnesses; amend this one first (docs/amendments.md)")
-	case status.Witnessing.Authority != signer.KeyOf(authority).String():
-		return fmt.Errorf("the chain's authority is %s, and this key is %s", status.Witnessing.Authority, signer.KeyOf(authority))
-	}
-	return do(ctx, ledger, status, setup.Issuer{Authority: authority, Chain: status.ChainID(), Record: f.record()})
+func (f consentFlags) asAuthority(ctx context.Context, do func(context.Context, *client.Client, *api.StatusResponse, setup.Issuer) error) error {
+	return f.reach(ctx, func(ctx context.Context, authority crypto.Signer, ledger *client.Client) error {
+		status, err := ledger.Status(ctx)
+		if err != nil {
+			return fmt.Errorf("asking the ledger: %w", err)
+		}
+		switch err := f.checkChain(status.ChainID()); {
+		case err != nil:
+			return err
+		case status.Witnessing == nil:
+			return errors.New("only a continuous chain of rules 5 can have witnesses; amend this one first (docs/amendments.md)")
+		case status.Witnessing.Authority != signer.KeyOf(authority).String():
+			return fmt.Errorf("the chain's authority is %s, and this key is %s", status.Witnessing.Authority, signer.KeyOf(authority))
+		}
+		return do(ctx, ledger, status, setup.Issuer{Authority: authority, Chain: status.ChainID(), Record: f.record()})
+	})
 }
 
 // newestList refuses a record that is behind the ledger, since a second list of one serial must never be signed.
@@ -72,7 +55,7 @@ func newestList(i setup.Issuer, now *api.Witnessing) (witness.List, error) {
 type witnessesNameCmd struct {
 	Addresses []string `arg:"" placeholder:"HOST:PORT" help:"Where the replicas will reach each witness, with commas between. Give those that stay too, at the addresses under which they were named."`
 	Dir       string   `type:"path" default:"witnesses" env:"-" help:"Where to write the list and the directories."`
-	witnessesFlags
+	consentFlags
 }
 
 func (c *witnessesNameCmd) Run(ctx context.Context) error {
@@ -138,7 +121,7 @@ type witnessesReissueCmd struct {
 	// Reseed ends a state in which no block can be witnessed. It is off by default because it costs a window without payouts.
 	// Give it only if too few witnesses are left to refill this one. See journal/witnesses.md.
 	Reseed bool `env:"-" help:"Too few witnesses have kept their files to refill this one. The ledger will serve one whole wait instead."`
-	witnessesFlags
+	consentFlags
 }
 
 func (c *witnessesReissueCmd) Run(ctx context.Context) error {
@@ -170,7 +153,7 @@ func (c *witnessesReissueCmd) Run(ctx context.Context) error {
 type witnessesVouchCmd struct {
 	// Yes is off by default so that the operator first reads what the signature says. See journal/witnesses.md.
 	Yes bool `short:"y" env:"-" help:"Sign. Without it, the command only shows how the wait stands."`
-	witnessesFlags
+	consentFlags
 }
 
 func (c *witnessesVouchCmd) Run(ctx context.Context) error {
