@@ -1,6 +1,5 @@
 import { create } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
-import { bytesToHex } from '@noble/hashes/utils.js';
 
 import { Applications } from './applications.js';
 import { checkBigints, checkOptions, checkRequest } from './arguments.js';
@@ -11,7 +10,6 @@ import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, payerOf, re
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, withoutPassword, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
-import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf, shareFloor } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './schema.js';
 import type {
   Account,
@@ -27,13 +25,14 @@ import type {
   WithdrawalsResponse,
 } from './schema.js';
 import { Provider } from './gen/provider_pb.js';
-import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_pb.js';
+import type { BalanceResponse, ReadResponse } from './gen/watcher_pb.js';
 import { explainUndone, isRestoredBelow, UndoneError, undoneTo } from './history.js';
 import type { Signer } from './key.js';
 import { Order, recipientOf, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf, triesOf } from './names.js';
 import { decide } from './once.js';
 import { gatherFrom, Unproven } from './receipt.js';
+import { MAX_STRANGERS_ANSWER, Watchers } from './watchers.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
 export interface ClientOptions {
@@ -131,16 +130,6 @@ function receiptFor(order: Order, receipt?: Receipt): Receipt {
   return receipt;
 }
 
-/** How long a watcher has to answer. */
-const PATIENCE_MS = 4000;
-/** Anyone can run a watcher or a provider. This is far more bytes than a quote, a balance or a verdict takes. */
-const MAX_STRANGERS_ANSWER = 16 << 10;
-/** This is far more than a watcher's feed of 100 events takes. */
-const MAX_FEED_ANSWER = 1 << 20;
-
-const KEPT_VERDICTS = 1000;
-
-const NO_WATCHER = "no watcher's address was given";
 type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'submitBatch' | 'submitEach' | 'follow' | 'followWithdrawal' | 'replica'>;
 type FeedQuery = Parameters<Queries['feed']>[0];
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
@@ -158,10 +147,8 @@ export class Client {
   readonly #replicas: Failover;
   readonly #waits: Waits;
   readonly #addresses: number;
-  readonly #watchers: Rpc<typeof Watcher>[];
-  readonly #feeds: Rpc<typeof Watcher>[];
+  readonly #watchers: Watchers;
   readonly #providers: Known[];
-  readonly #confirmed = new Map<string, VerdictResponse>(); // so that a page that is read again costs the watchers little
   #chain: string | undefined;
   #height = 0n; // the highest in any answer
 
@@ -174,9 +161,8 @@ export class Client {
       saw: (height) => this.#saw(height),
     });
     this.#addresses = replicas.length;
-    this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
-    this.#feeds = watchers.map((address) => dial(Watcher, address, fetch, MAX_FEED_ANSWER));
-    this.apps = new Applications(this, this.#feeds, (options) => this.#chainId(options));
+    this.#watchers = new Watchers(this, watchers, fetch, (options) => this.#chainId(options));
+    this.apps = new Applications(this, this.#watchers.feeds, (options) => this.#chainId(options));
     this.#providers = providers.map((address) => ({
       address: withoutPassword(address),
       rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER),
@@ -589,98 +575,33 @@ export class Client {
    * Asks for an account's balance in Kestrel: confirmed and, if a watcher has executed that far, as of the newest block. That is
    * one watcher's word. For the index of a purse, read each with `heldOf`. It tries each once, until an answer is whole, and asks that watcher first from then on.
    */
-  async balance(account: number, options: CallOptions = {}): Promise<BalanceResponse> {
-    const request = { chain: await this.#chainId(options), account, unconfirmed: true };
-    checkRequest(Watcher.method.balance, request);
-    let partial: BalanceResponse | undefined;
-    let failure: unknown = new Error(NO_WATCHER);
-    for (const watcher of [...this.#watchers]) {
-      try {
-        const answer = await watcher.balance(request, { signal: options.signal, timeoutMs: PATIENCE_MS });
-        partial ??= answer;
-        if (!answer.unconfirmed) continue;
-        this.#watchers.unshift(...this.#watchers.splice(this.#watchers.indexOf(watcher), 1));
-        return answer;
-      } catch (error) {
-        options.signal?.throwIfAborted();
-        failure = error;
-      }
-    }
-    if (partial === undefined) throw failure;
-    return partial;
+  balance(account: number, options: CallOptions = {}): Promise<BalanceResponse> {
+    return this.#watchers.balance(account, options);
   }
 
   /**
    * Lists a page of all that has touched an account, with the verdicts that `verdict` gives. To go on, pass the answer's
    * `cursor`. Oldest first it never passes an event that lacks its verdict: the page ends before it, or the call throws.
    */
-  async feed(query: FeedQuery, options: CallOptions = {}): Promise<FeedResponse> {
-    const feed = await this.ledger.feed(query, options);
-    if (feed.customGuest && this.#watchers.length > 0) {
-      const same = { ...query, cursor: query.cursor || (query.newestFirst ? String(feed.height) : '') };
-      const asked = this.#feeds.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
-      try {
-        const pages = await Promise.all(asked);
-        for (const page of pages) checkAsset(query, page);
-        if (!same.cursor) await shareFloor(feed, pages, () => this.ledger.status({}, options));
-        const page = addChanges(feed, same, pages);
-        if (query.newestFirst || page.cursor === feed.cursor) return page;
-        const cursor = await this.#vouchFor(page.cursor, feed.cursor, options);
-        return { ...page, cursor, resume: cursor };
-      } catch (error) {
-        if (!query.newestFirst) throw explainUndone(error);
-      }
-    }
-    return judge(feed, query, async (move) => {
-      const name = placeOf(move);
-      const verdict = this.#confirmed.get(name) ?? (await this.verdict(move.message!, options));
-      if (this.#confirmed.size === KEPT_VERDICTS) this.#confirmed.clear();
-      if (verdict.confirmed) this.#confirmed.set(name, verdict);
-      return verdict;
-    });
-  }
-
-  // A watcher may say where a page ends, but only the ledger says of which history that block is.
-  async #vouchFor(end: string, later: string, options: CallOptions): Promise<string> {
-    const [height, index = END_OF_BLOCK] = end.split('-');
-    const { undone, cursor } = await this.ledger.history({ cursor: later, at: BigInt(height!) }, options);
-    if (undone) throw new Error('the ledger was restored while the page was read');
-    return height === '0' ? height : [height, index, ...cursor.split('-').slice(2)].join('-');
+  feed(query: FeedQuery, options: CallOptions = {}): Promise<FeedResponse> {
+    return this.#watchers.feed(query, options);
   }
 
   /**
    * Asks what Kestrel made of a saved message, which `ledger.move` names. It may have rejected it, as it does an overdraft.
    * Nothing proves a verdict, so this throws unless every watcher gives the same one, and the words are its own.
    */
-  async verdict(message: MessageID, { signal }: CallOptions = {}): Promise<VerdictResponse> {
-    checkRequest(Watcher.method.verdict, message);
-    const answers = await Promise.all(this.#watchers.map((watcher) => watcher.verdict(message, { signal, timeoutMs: PATIENCE_MS })));
-    if (answers.length === 0) throw new NoVerdict(NO_WATCHER);
-    return agreedVerdict(message, answers);
+  verdict(message: MessageID, options: CallOptions = {}): Promise<VerdictResponse> {
+    return this.#watchers.verdict(message, options);
   }
 
   /** Is `verdict` for a call, with the bytes that the application answered. A call that was rejected may have some too, to say why. */
-  async result(message: MessageID, { signal }: CallOptions = {}): Promise<{ verdict: VerdictResponse; result: Uint8Array }> {
-    checkRequest(Watcher.method.result, message);
-    const answers = await Promise.all(this.#watchers.map((watcher) => watcher.result(message, { signal, timeoutMs: PATIENCE_MS })));
-    if (answers.length === 0) throw new NoVerdict(NO_WATCHER);
-    if (new Set(answers.map((a) => bytesToHex(a.result))).size > 1) throw new NoVerdict(DISAGREE);
-    const verdicts = answers.map((a) => a.verdict!);
-    return { verdict: agreedVerdict(message, verdicts), result: answers[0]!.result };
+  result(message: MessageID, options: CallOptions = {}): Promise<{ verdict: VerdictResponse; result: Uint8Array }> {
+    return this.#watchers.result(message, options);
   }
 
   /** Reads up to 4,096 bytes of a raw guest's own state as of the newest block. That is the word of the first watcher to answer. */
-  async read(offset: number, length: number, options: CallOptions = {}): Promise<ReadResponse> {
-    const request = { chain: await this.#chainId(options), offset, length };
-    checkRequest(Watcher.method.read, request);
-    let failure: unknown = new Error(NO_WATCHER);
-    for (const watcher of this.#watchers) {
-      try {
-        return await watcher.read(request, { signal: options.signal, timeoutMs: PATIENCE_MS });
-      } catch (error) {
-        failure = error;
-      }
-    }
-    throw failure;
+  read(offset: number, length: number, options: CallOptions = {}): Promise<ReadResponse> {
+    return this.#watchers.read(offset, length, options);
   }
 }
