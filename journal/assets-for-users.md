@@ -65,3 +65,17 @@ An issuer with no account in its asset has no feed of it, which the first run sh
 After a restore it stops, since a release outside cannot be taken back.
 
 **The pool is a new file beside the old swap,** which stored scenarios, the golden chains and the raw guest's tests still run. A call has one limit, so a provider puts each asset aside in a call of its own, and then joins.
+
+## A second look at a file that names no currency
+
+Such a file is paid in dollars if `--asset` is forgotten. With yen that could be a large sum, so we looked again for a guard, and built none.
+The slip cannot be told from a right run. A script of `fb3032d8` gives the same file and the same flags, and must go on paying dollars.
+
+| refuse it, unless `--asset USD` is given, when | against it |
+|---|---|
+| the chain has another asset | The council's first listing would stop every older payroll. |
+| the key has an account in another asset | Anyone can open that for it, by paying it one unit. So a stranger could stop its payroll. |
+| the key has itself paid out another asset | It misses the first such file, where the slip is likeliest. And a treasury's first payout of euros would stop its own nightly job in dollars. |
+| the file's name has a symbol | It is one more guess, and catches only those who would as readily add the column. |
+
+Every other command also means dollars without the flag, so users have one rule to learn. A column `currency`, a symbol beside an amount or a title still binds a file to its asset, and on a terminal the question shows the total with its sign.

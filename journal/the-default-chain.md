@@ -136,3 +136,22 @@ The first was on three crowded cores, before that fix. It missed its limits for 
 | the leader is killed at that peak | 4.8 | 7.8 | 10.3 |
 | the same * | 3.1 | 4.1 | 4.2 |
 | 65 seats are still broken | 3.1 | 4.1 | 4.2 |
+
+## Why `init` can still found an older edition
+
+The plan was that `init` founds only the newest edition. It does so under either preset, unless the chain is a trial or comes from `--scenario`, whose keys anyone can work out. We looked at taking the rest out, and left it.
+
+| way to an older edition | who needs it |
+|---|---|
+| A trial with `--set rules=N` | The outside check, for its chains of editions 0 and 4, two tests of amendments, and by way of `devnet` those of the TypeScript client. An operator whose stored chain is older has no other way to rehearse [its move](../docs/runbook/edition-5.md) with today's program. |
+| A trial whose constants leave no room for votes | Any script that was written for `fb3032d8` with a short window, or with over 400 seats. We tried the four sets of continuous constants in `tools/repro`, and three get edition 4 this way. |
+| `--scenario` | Whoever plays an old scenario file on machines of their own. A drill lays out its chain without `init`. |
+
+| option | verdict |
+|---|---|
+| Refuse the first two | No. Those scripts would stop. No rule could be deleted, since stored chains replay by them, so it would save about a dozen lines. |
+| Send them all through `--scenario` | No. That is the same choice under a longer name, and a scenario derives its constants otherwise, so the outside check would play other chains. |
+| Lengthen the window until votes fit | No. It changes what was typed, and cannot help a chain with over 400 seats. |
+| **Keep them for play money** | Chosen. A trial that falls back says so, and why. |
+
+No test held the fall-back. `TestInitFoundsAnOlderEditionOnlyForATrialThatNeedsOne` now does, and also holds that a chain for real money is refused in both cases.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -57,4 +58,12 @@ func TestParamsKeepsAZeroThatWasTyped(t *testing.T) { // bug 1800
 	if term.run("$kestrel params --json --rules 4 --pipeline-ticks 0") == term.run("$kestrel params --json --rules 4") {
 		t.Error("--pipeline-ticks 0 changed nothing")
 	}
+}
+
+func TestADevnetOnATakenPortSaysSoInItsLastLine(t *testing.T) {
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer taken.Close()
+	port := fmt.Sprint(taken.Addr().(*net.TCPAddr).Port)
+	offline(t).run("if $kestrel devnet --port "+port+" >said 2>&1; then exit 1; fi; tail -n 1 said", ":"+port, "in use", "another --port")
 }

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/appbuild"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func TestAFeedIsFollowedAndExported(t *testing.T) {
@@ -81,4 +84,32 @@ func TestWithdrawAllReportsNoOtherPaymentAsItsOwn(t *testing.T) { // bugs 840 an
 	second := anID.FindString(term.run(all))
 	isNone(second, " --reference tuesday", elsewhere, " --tag bob")
 	term.run(all, second)
+}
+
+func TestAnApplicationsEventsAreFollowed(t *testing.T) {
+	needs.Program(t, appbuild.Compiler)
+	term := startKernel(t)
+	var app chain.AppID
+	must(t, app.UnmarshalText([]byte(term.run(`kestrel app new tickets.c >/dev/null && kestrel app build tickets.c >/dev/null
+		kestrel app deploy tickets.app --cells 0 --json | jq -r .id`))))
+	buy := func(tickets int) { term.run(fmt.Sprintf("kestrel call --app %s --limit 20 %d", app, tickets)) }
+	buy(3)
+
+	var bought []uint64
+	for page, err := range client.FollowEvents(term.ctx, client.DialWatcher(term.chain.Watchers[0].API), app, "") {
+		if client.EndsFeed(err) || term.ctx.Err() != nil {
+			t.Fatal(err)
+		}
+		for _, e := range page.GetEvents() {
+			if bought = append(bought, e.AppCall.Events[0].Words[1]); len(bought) == 1 {
+				buy(5)
+			}
+		}
+		if len(bought) >= 2 {
+			break
+		}
+	}
+	if !slices.Equal(bought, []uint64{3, 5}) {
+		t.Errorf("the events tell of %v tickets", bought)
+	}
 }
