@@ -17,7 +17,7 @@ type Conditions struct {
 	SeenHash   Hash   `json:"seenHash,omitzero"`
 	// Free has the move refused as NotFree unless it is its sender's free withdrawal or free rekey.
 	Free bool `json:"free,omitempty"`
-	// LeavesFee has the move refused as NoFunds unless it leaves one more move_fee on its payer's ledger balance. Set it only from ProgressRules on, since older replicas cannot read it.
+	// LeavesFee has the move refused as NoFunds unless it leaves one more move_fee on its payer's ledger balance. Set it only on a chain that has FeeReserve, since older replicas cannot read it.
 	LeavesFee bool `json:"leavesFee,omitempty"`
 }
 

@@ -53,6 +53,8 @@ const (
 	RoomForTwoWindows
 	// DepositSums has the ledger add up the deposits that cannot be refunded.
 	DepositSums
+	// FeeReserve lets a client sign Conditions.LeavesFee, since every replica of such a chain knows it.
+	FeeReserve
 
 	// Applications lets the guest be the kernel, on which anyone may deploy an application.
 	Applications
@@ -97,6 +99,7 @@ var firstEdition = [features]uint64{
 	RecordsWithoutTicks: 4,
 	RoomForTwoWindows:   4,
 	DepositSums:         4,
+	FeeReserve:          4,
 
 	Applications: KernelRules,
 	Votes:        5,

@@ -154,7 +154,7 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 	differs := map[string]bool{
 		"dir": false, "json": false, "name": plan.Name != g.Name, "guest": !bytes.Equal(plan.Guest, g.Guest),
 		"set": otherConstants, "constants": otherConstants, "scenario": otherConstants,
-		"call-data":  c.CallData != nil && *c.CallData != (g.Constants.Rules > 0 && !g.NoData),
+		"call-data":  c.CallData != nil && *c.CallData != (g.Constants.Has(chain.CallData) && !g.NoData),
 		"kernel":     c.Kernel != nil && *c.Kernel != g.Constants.Kernel(),
 		"preset":     (c.Preset == chain.Continuous) != g.Constants.Continuous(),
 		"asset":      !slices.EqualFunc(c.Asset, g.Assets, func(a newAsset, l chain.Listing) bool { return a.Symbol == l.Symbol && a.Decimals == l.Decimals }),

@@ -125,7 +125,7 @@ func (p *Proposal) ApproveData(takesData *bool) error {
 
 // GuardKeptGuest skips editions 1 and 2 for a custom guest that is kept from rules 0, since those would give it data untried.
 func (p *Proposal) GuardKeptGuest() {
-	if t := p.Terms; len(t.Image) == 0 && !guest.IsBuiltIn(t.Guest) && p.old().Constants.Rules == 0 && t.Constants.Rules > 0 {
+	if t := p.Terms; len(t.Image) == 0 && !guest.IsBuiltIn(t.Guest) && !p.old().Constants.Has(chain.CallData) && t.Constants.Has(chain.CallData) {
 		p.Terms = t.Upgraded()
 	}
 }

@@ -63,7 +63,7 @@ func (w *Wallet) bidFromKestrel(ctx context.Context, j *job) (chain.Receipt, err
 		if err := w.catchUp(ctx, j); err != nil { // A refill has a fee too.
 			return chain.Receipt{}, j.stopped(err)
 		}
-		j.leavesFee = j.status.Constants.Chain().Rules >= chain.ProgressRules
+		j.leavesFee = j.status.Constants.Chain().Has(chain.FeeReserve)
 		if err := w.coverFees(ctx, j); err != nil {
 			return w.unlessSaved(ctx, j, j.stopped(err))
 		}
