@@ -55,3 +55,6 @@ So `amendment` is named only while the leader's rates show that somebody does. L
 | saved in the end, and paid | all | all |
 
 All bids are equal there, and the load is four times the share, so most moves wait for the close either way. What the rule buys is that a higher bid gets in at any time.
+
+It was played once more, with budgets of 20 and 45, while the leader was killed twice and a follower and the validator were wiped, all during the drain. Every promise held, and the worst 18 s saved 307 a second.
+A first try with those faults saved nothing for 18 s. It had stated no budgets, and those that the drill derived left no room for votes, so it played edition 4. Released editions are not paced.
