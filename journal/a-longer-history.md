@@ -38,7 +38,15 @@ Validators, watchers, providers and the explorer already took the length from ea
 ## How it was shown
 
 - `tools/repro/bounded-to-kernel.sh`, with `OLD` naming the program of `fb3032d8`. That founded an hourly trial of 23 bits with the raw swap, and 200 ms blocks. The nodes were upgraded in turn, and two amendments brought the built-in guest and the kernel.
-  A validator that was wiped in each game beat two lies in the last short epoch, and two in the first long one. An application then sold tickets. The first run failed in the script, which read the burnt sum from a replica that it had just killed.
+  Two liars claimed the last short epoch, and then the first long one, while the validator was down. It came back on an empty disk each time, and won.
+  With `restore`, the ledger then went back to a backup of the short history, and did all that again an epoch later. An application then sold tickets.
+- On a chain that `fb3032d8` founded for real money, `propose --kernel` gave the figures above, and passed the check of the absence budget. That amendment was not enacted, since each window takes 12 minutes.
 - The drill `amend-history` does the same from a pipelined chain, under load, with a provider and the checker. It passed on its first run: 891 withdrawals were paid, and the longest wait was 74 blocks.
 
-Both kept their data in memory, on busy cores. Neither has a full state or a full history, so a wiped validator's time on such a chain is only `params`' estimate.
+All kept their data in memory, on busy cores. None has a full state or a full history, so a wiped validator's time on such a chain is only `params`' estimate.
+
+## What we got wrong
+
+- **The script first passed without testing the wipe.** It waited for an epoch's `claims`, which the ledger sets only at the confirmation, so the validator was wiped after it had won. It now stays down until both liars have a bond locked.
+- With the validator down, the liars then made no claim in the first long epoch (bug 3960). `kestrel attack` gave serials to the claims of the hourly epoch before, which has none, and waited for a game that did not exist.
+  That had gone unseen because the true claim had always come first, and so had the serial 0 by either count.

@@ -18,7 +18,7 @@ import (
 var rustInterface string
 
 // ErrNoRust says what is missing.
-var ErrNoRust = errors.New("install Rust 1.95 or later, with its component rust-src")
+var ErrNoRust = errors.New("install Rust 1.95 or later, with its component rust-src, which `rustup component add rust-src` fetches")
 
 // GCC's library and include/library.inc have all that this crate would, so it is empty.
 const rustBuiltins = "#![allow(internal_features)]\n#![feature(compiler_builtins)]\n#![compiler_builtins]\n#![no_std]\n"

@@ -1,7 +1,8 @@
 #!/bin/bash
 # A bounded chain with a raw guest moves to the built-in guest, and then to the kernel with a history of 2^32 leaves, and runs an application.
-# Liars attack the last short epoch and the first long one. The validator is wiped in both games, and the watcher and two replicas restart between them.
+# Liars attack the last short epoch and the first long one. The validator is wiped before both games, and the watcher and two replicas restart between them.
 # With OLD set to the program of an earlier release, that founds the chain and runs it first, and each node is upgraded in turn.
+# With the argument restore, the ledger then goes back to a backup of the short history, and switches again an epoch later.
 . "$(dirname "$0")/lib.sh"
 fail() { say "$*"; exit 1; }
 mkdir old && ln -s "$(realpath "${OLD:-kestrel}")" old/kestrel
@@ -23,36 +24,43 @@ announce() {
   rm -f a.json
   { kestrel amend propose a.json "$@" && kestrel amend sign a.json --key cluster/authority.key && kestrel amend announce a.json --wait; } >>amend.log 2>&1 || fail "THE AMENDMENT FAILED: $(tail -1 amend.log)"
 }
-lie() { kestrel attack --genesis cluster/genesis --epoch "$1" --members 2 --claims 2 --lies 2 --lie-kind steal,history_only --cores 1 >>"attack$1.log" 2>&1 & }
 withdraw() { timeout 90 kestrel withdraw "$1" --anew "${@:2}" >>withdraw.log 2>&1 || fail "A WITHDRAWAL FAILED: $(tail -2 withdraw.log)"; }
-claims() { ledger Epoch "{\"number\": $1}" | jq '.epoch.claims // 0'; }
-wipe() { stop validator1; rm -r cluster/validator1/data; start validator1; }
-defends() { # epoch, trace_bits
-  local burnt; burnt=$(status burnt)
-  await "the lies in epoch $1" 40 "[ \$(claims $1) -ge 2 ]" || fail "NOBODY LIED: $(tail -2 "attack$1.log")"
-  wipe
-  await "epoch $1 to be confirmed" 60 "[ \$(status confirmed_epoch) -ge $1 ]" || exit 1
-  ledger Epoch "{\"number\": $1}" | jq -e ".epoch | .claimant == \"$(kestrel key show cluster/owner1.key)\" and .constants.trace_bits == $2" >/dev/null ||
-    fail "EPOCH $1 ENDED AS $(ledger Epoch "{\"number\": $1}")"
-  [ "$(status burnt)" -gt "$burnt" ] && [ "$(stake)" = "$staked" ] || fail "THE WRONG BONDS WERE BURNT IN EPOCH $1"
-  say "the wiped validator won epoch $1, of 2^$2 leaves, against $(($(claims "$1") - 1)) lies"
+liars() { ledger Seats | jq '[.seats[] | select((.locked // 0 | tonumber) > 0)] | length'; }
+
+# defend has two liars claim the open epoch, whose trace_bits it is given. Only then does the validator come back, on an empty disk.
+defend() {
+  local open burnt; open=$(status open_epoch) burnt=$(status burnt)
+  stop validator1
+  rm -r cluster/validator1/data
+  kestrel attack --genesis cluster/genesis --epoch "$open" --members 2 --claims 2 --lies 2 --lie-kind steal,history_only --cores 1 >>attack.log 2>&1 &
+  withdraw "$open"
+  await "the lies in epoch $open" 40 '[ $(liars) = 2 ]' || fail "NOBODY LIED: $(tail -2 attack.log)"
+  start validator1
+  await "epoch $open to be confirmed" 60 '[ $(status confirmed_epoch) -ge $open ]' || exit 1
+  ledger Epoch "{\"number\": $open}" | jq -e ".epoch | .claimant == \"$(kestrel key show cluster/owner1.key)\" and .claims == 3 and .constants.trace_bits == $1" >/dev/null ||
+    fail "EPOCH $open ENDED AS $(ledger Epoch "{\"number\": $open}")"
+  [ "$(status burnt)" -gt "$burnt" ] && [ "$(stake)" = "$staked" ] || fail "THE WRONG BONDS WERE BURNT IN EPOCH $open"
+  say "the wiped validator won epoch $open, of 2^$1 leaves, against two lies"
+}
+switch() {
+  announce --kernel --set trace_bits=32
+  defend 23
+  await "the record" 30 '[ $(status recorded_epoch) = $(status confirmed_epoch) ]' || exit 1
+  for name in watcher1 replica1 replica2; do stop "$name"; start "$name"; done
+  all_ready
+  defend 32
+  all_ready
 }
 
 staked=$(stake)
 announce --built-in-guest
-epoch && epoch || exit 1
-announce --kernel --set trace_bits=32
-short=$(status open_epoch) long=$((short + 1))
-lie "$short"
-withdraw 1
-await "the switch" 30 "[ \$(status amendments.since) = $long ]" || exit 1
-lie "$long"
-withdraw 2
-defends "$short" 23
-for name in watcher1 replica1 replica2; do stop "$name"; start "$name"; done
-await "replica 1" 30 'ready 7401' || exit 1
-defends "$long" 32
-all_ready
+epoch && epoch && backup >>backup.log 2>&1 || exit 1
+switch
+if [ "${1:-}" = restore ]; then
+  lose_every_disk_and_restore
+  await "the validator" 60 'ready 7601' && epoch 60 || fail "IT SAYS: $(validator)"
+  switch
+fi
 
 app=$(kestrel app deploy "$root/guest/samples/tickets.app" --json 2>>app.log | jq -r .id)
 kestrel call --app "$app" --limit 6 3 2>&1 | tee -a app.log | grep -q 'Result: 3' || fail "THE CALL FAILED: $(tail -3 app.log)"

@@ -32,6 +32,7 @@ type pendingEpoch struct {
 	claims   uint32 // in all its games, and so the next serial
 	next     uint64 // the id of the game that builds on its true claim, once that is made
 	winner   string // Only the recorded epoch has this address, since the attacker knows none of its games.
+	unpiped  bool   // Its own terms have no pipeline, as may be so before a switch. Its claims then have no serials.
 
 	afterLastClaim uint64 // the id of the game that builds on the last claim in its true game
 	settledOnClaim bool   // It is the recorded epoch, and votes settled it on the end of a lone claim.
@@ -40,6 +41,7 @@ type pendingEpoch struct {
 // startingFrom describes the recorded epoch. If votes settled it, the ledger names no span and no claimant, only its end.
 func startingFrom(recorded *api.Epoch) (*pendingEpoch, error) {
 	p := &pendingEpoch{Pending: Pending{Epoch: recorded.Number}, winner: recorded.Claimant}
+	p.unpiped = recorded.Constants != nil && !recorded.Constants.Chain().Pipelined()
 	switch {
 	case recorded.Number == 0:
 		p.next = 1
@@ -96,7 +98,8 @@ func (a *Attacker) closeEpoch(b *chain.Block, t *truth) *campaign {
 	})
 	c := newCampaign(t.terms.Constants, b, a.squadsOf(t.epoch), a.ours)
 	c.truth, c.close.Start = t, t.Inputs().Start
-	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span, End: t.end.Root()}, campaign: c, closing: a.closingOf(t.epoch)})
+	pending := Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span, End: t.end.Root()}
+	a.line = append(a.line, &pendingEpoch{Pending: pending, campaign: c, closing: a.closingOf(t.epoch), unpiped: !c.constants.Pipelined()})
 	return c
 }
 
@@ -192,7 +195,7 @@ func (a *Attacker) countClaim(sender chain.Key, claim chain.Claim) {
 		return
 	}
 	next := chain.GameID(p.Epoch+1, p.claims)
-	if a.constants.Pipelined() {
+	if !p.unpiped {
 		p.claims++
 	}
 	inTrueGame := p.Game != nil && p.Game.Epoch() == claim.Epoch

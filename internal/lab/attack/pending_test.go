@@ -44,3 +44,17 @@ func TestAnEpochThatIsNamedIsAttackedOnAContinuousChainToo(t *testing.T) { // bu
 		t.Errorf("its rosters are %+v", r)
 	}
 }
+
+func TestLiarsJoinAfterAnHourlyEpochWhoseTrueClaimCameLast(t *testing.T) { // bug 3960
+	honest, truth := chain.Key{2}, chain.Span{3}
+	recorded, err := startingFrom(&api.Epoch{Number: 4, Span: truth.String(), Claimant: honest.String(), Constants: api.NewConstants(chain.Reference())})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := &Attacker{constants: chain.ReferenceContinuous(), line: []*pendingEpoch{recorded}, decided: 4}
+	a.countClaim(chain.Key{1}, chain.Claim{Epoch: 4, Span: chain.Span{6}})
+	a.countClaim(honest, chain.Claim{Epoch: 4, Span: truth})
+	if want := chain.GameID(5, 0); recorded.next != want {
+		t.Errorf("they wait for game %d, and the true one is %d", recorded.next, want)
+	}
+}
