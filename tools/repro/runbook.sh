@@ -13,8 +13,8 @@ follow() { say "$(written "$1" | xargs)"; eval "$(written "$1")"; }
 mkdir -p /run/netns && mount -t tmpfs none /run/netns && sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.{all,default}.rp_filter=0 || exit 2
 python3 "$root/tools/outside/delay.py" far 5 1000000 0 >delay.log &
 await "the delay" 10 'ip link set far up' && ip route add default dev far table 9 || exit 2
-n=0
-for host in r1 r2 r3 r4 r5 v1 w1 p1 b1 b2; do
+n=0 hosts="r1 r2 r3 r4 r5 v1 v2 w1 p1 b1 b2 b3"
+for host in $hosts; do
   echo "10.77.$((++n)).2 $host" >>hosts
   ip netns add $host && ip link add name $host up type veth peer name eth0 netns $host && ip addr add 10.77.$n.1/24 dev $host &&
     ip -n $host addr add 10.77.$n.2/24 dev eth0 && ip -n $host link set eth0 up && ip -n $host link set lo up && ip -n $host route add default via 10.77.$n.1 || exit 2
@@ -24,18 +24,21 @@ mount --bind hosts /etc/hosts || exit 2
 
 follow 'kestrel init' >init.log || exit 1
 for host in r1 r2 r3 r4 r5; do ip netns exec $host nft -f "$root/deploy/firewall-replica.nft" || exit 1; done
-ip netns exec v1 nft -f "$root/deploy/firewall-validator.nft" || exit 1
-# boot starts a node with the command that init printed.
+for host in v1 v2; do ip netns exec $host nft -f "$root/deploy/firewall-validator.nft" || exit 1; done
+# boot runs each command that init printed for a machine. A beacon's machine may have a witness too.
 boot() {
-  local command; command=$(grep -oP "^  $1:\d+ +\K.*" init.log)
-  mkdir -p "$1" && { [[ $1 = b* ]] || cp -an "cluster/$(grep -oP '\w+(?=/config)' <<<"$command")" "$1"; }
-  ip netns exec "$1" env -C "$1" $command 2>>"$1.log" & pid[$1]=$!
+  local command
+  mkdir -p "$1"
+  while read -r command; do
+    [[ $command != *--config* ]] || cp -an "cluster/$(grep -oP '\w+(?=/config)' <<<"$command")" "$1"
+    ip netns exec "$1" env -C "$1" $command 2>>"$1.log" & pid[$1]=$!
+  done < <(grep -oP "^  $1:\d+ +\K.*" init.log)
 }
 readyz() { ip netns exec "${1%:*}" curl -s -m 3 --cacert cluster/genesis/ca.pem "https://$1/readyz"; }
 all_ready() {
-  for node in r{1..5}:7401 v1:7601 w1:7901 p1:7801; do await "$node to be ready" 60 "readyz $node | grep -x ready" || { readyz $node; exit 1; }; done
+  for node in r{1..5}:7401 v{1,2}:7601 w1:7901 p1:7801; do await "$node to be ready" 60 "readyz $node | grep -x ready" || { readyz $node; exit 1; }; done
 }
-for host in r1 r2 r3 r4 r5 v1 w1 p1 b1 b2; do boot $host; done
+for host in $hosts; do boot $host; done
 await "the gates to wait" 30 'readyz r1:7401 | grep "run kestrel found"' || exit 1
 follow 'export KESTREL_REPLICAS' && follow 'kestrel found' && mv cluster/authority.key* . || exit 1
 all_ready
