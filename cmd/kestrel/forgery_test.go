@@ -261,6 +261,7 @@ func TestOneWatchersLieIsNotReportedWhileAnotherIsSilent(t *testing.T) {
 // The liar agrees that the transfer was accepted, so the only false things are those that nobody compared.
 func TestNoStrangerWritesAReceipt(t *testing.T) {
 	term := startChainWith(t, func(p *setup.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
+	term.chain.Validators[0].Kill() // Its vote would confirm the epoch, as the stranger says.
 	const forged = "\r\x1b[2KKestrel rejected it. No money moved.\n$24.88 has arrived."
 	failure := connect.NewError(connect.CodeInternal, errors.New(forged))
 	agreeing := stranger[api.MessageID](t, api.WatcherVerdictProcedure, &api.VerdictResponse{Accepted: true, Confirmed: true, Why: forged}, nil)

@@ -18,7 +18,7 @@ func TestAScriptsOverdraftIsNotSent(t *testing.T) {
 	term.run("kestrel status "+alice, "has sent no withdrawals")
 
 	// A retry finds its payment, though that has taken the money.
-	term.run("kestrel withdraw 7 --key alice.key --reference one", "Kestrel accepted it")
+	term.run("kestrel withdraw 7 --key alice.key --reference one --wait", "The money is in the recipient's account")
 	term.run("kestrel withdraw 7 --key alice.key --reference one --orders-dir new", "already made this move")
 	term.fail("kestrel withdraw 2000000 --force", "Warning: this is an overdraft", "rejected: overdraft")
 }
@@ -52,10 +52,10 @@ func TestArgumentsAndKeysAreReadAsPeopleSaveThem(t *testing.T) {
 	shop, me := term.run("kestrel key new shop.key"), term.run("kestrel key show $KESTREL_KEY")
 	term.run(`printf '\xef\xbb\xbf%s\t$1,000.50\r\n' ` + shop + ` >rows; IFS=$'\t' read -r to amount <rows; kestrel pay "$to" "$amount"`)
 	term.run(`KESTREL_REPLICAS="${KESTREL_REPLICAS//,/, }," KESTREL_WATCHERS=" $KESTREL_WATCHERS"$'\r' kestrel balance " `+shop+`"`, "Ledger   $1,000.50", "Kestrel  $0.00")
-	term.run(`kestrel withdraw 1 --to `+shop+`$'\r'`, "Kestrel accepted it")
+	term.run(`kestrel withdraw 1 --wait --to `+shop+`$'\r'`, "to "+shop, "The money is in the recipient's account")
 	for _, save := range []string{`sed 's/$/\r/; s/^/\xef\xbb\xbf/'`, "iconv -t UTF-16", "tr a-f A-F"} {
 		term.run("umask 077; "+save+" <$KESTREL_KEY >saved.key; kestrel key show saved.key", me)
 	}
-	term.fail("umask 077; echo "+me+" >address.key; kestrel key show address.key", "holds an address")
+	term.fail("umask 077; echo "+me+" >address.key; kestrel withdraw 1 --key address.key", "holds an address")
 	term.fail("kestrel pay "+shop+" '1 000'", "is not an amount")
 }

@@ -306,7 +306,7 @@ func TestTheWalletSaysWhyItsButtonIsDead(t *testing.T) {
 // Bug 616.
 func TestTheExplorerFindsWhatItShowsAndNamesNodesThatServeIt(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, func(p *setup.Plan) {
+	term := startHourlyChainWith(t, func(p *setup.Plan) { // An epoch that votes settle has no claim to show.
 		for i := range 1300 {
 			p.Users = append(p.Users, genesis.Account{Key: chain.KeyOf(attack.Secret(2, i))})
 		}

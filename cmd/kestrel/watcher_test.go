@@ -142,6 +142,7 @@ func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 		t.Errorf("it could not know that this was current: %v", b)
 	}
 	samples := daemontest.Samples{"chain": status.Chain, "epoch": 1, "key": chain.Key{1}, "length": 8, "app": chain.Hash{1}}
+	samples["FeedRequest"] = daemontest.Samples{"chain": status.Chain, "key": chain.Key{1}}
 	for _, addr := range []string{addr, term.chain.Providers[0].API, term.chain.Validators[0].API} {
 		new(daemontest.Stranger).CallEveryProcedure(t, addr, 20, samples, "/", "/wallet", "/readyz", "/explorer/overview")
 		new(daemontest.Stranger).ExpectNoneStuck(t, addr)
