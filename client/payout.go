@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -227,6 +228,8 @@ type payout struct {
 	// opening has each recipient who had no account. The channel is closed once the row that opens it has its result.
 	opening map[chain.Key]chan struct{}
 	done    int
+	// unsigned is why a signature has failed. No batch asks for another, since a module locks after a few wrong PINs.
+	unsigned error
 }
 
 func (p *payout) patience() time.Duration { return max(rebidBlocks*p.client.pace(), rebidTime) }
@@ -332,6 +335,9 @@ func (p *payout) sign(ctx context.Context, rows []PayoutRow, found []PayoutResul
 	a := p.auction
 	envelopes = make([]chain.Envelope, len(open))
 	for at, i := range open {
+		if err := cmp.Or(p.unsigned, ctx.Err()); err != nil {
+			return nil, err
+		}
 		if o := &orders[i]; o.Move == nil {
 			expired := *o
 			*o = rows[i].order(a.order.Sender)
@@ -349,8 +355,8 @@ func (p *payout) sign(ctx context.Context, rows []PayoutRow, found []PayoutResul
 		if orders[i], err = orders[i].Seeing(status); err != nil {
 			return nil, err
 		}
-		if envelopes[at], err = orders[i].Sign(p.signer, tip); err != nil {
-			return nil, err
+		if envelopes[at], p.unsigned = orders[i].Sign(p.signer, tip); p.unsigned != nil {
+			return nil, p.unsigned
 		}
 	}
 	return envelopes, nil

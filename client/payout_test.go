@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
+	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -120,6 +123,50 @@ func TestAPayoutWithABadRowSendsNothing(t *testing.T) { // bugs 2031 and 2193
 			_, checking := c.CheckPayout(t.Context(), chain.KeyOf(payer), rows)
 			if _, paying := c.Payout(t.Context(), payer, rows, nil); checking == nil || paying == nil || len(ledger.tips) > 0 {
 				t.Errorf("%s: the check gives %v, and the payout %v after %d bids", name, checking, paying, len(ledger.tips))
+			}
+		})
+	}
+}
+
+// countedSigner lets the other batches run while it works, and has after decide what each signature comes to.
+type countedSigner struct {
+	crypto.Signer
+	asked int
+	after func(asked int) error
+}
+
+func (s *countedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	s.asked++
+	for range 1000 {
+		runtime.Gosched()
+	}
+	if err := s.after(s.asked); err != nil {
+		return nil, err
+	}
+	return s.Signer.Sign(random, message, options)
+}
+
+func TestAPayoutThatHasEndedAsksItsSignerNoMore(t *testing.T) { // bug 4020
+	wrongPIN := errors.New("wrong PIN")
+	var rows []client.PayoutRow
+	for i := range 8 * api.MaxBatch {
+		rows = append(rows, client.PayoutRow{Reference: fmt.Sprint(i), Amount: 1})
+	}
+	for _, want := range []error{wrongPIN, context.Canceled} {
+		synctest.Test(t, func(t *testing.T) {
+			const last = 200
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			signer := &countedSigner{Signer: payer, after: func(asked int) error {
+				if asked >= last && errors.Is(want, wrongPIN) {
+					return wrongPIN
+				} else if asked == last {
+					cancel()
+				}
+				return nil
+			}}
+			if _, err := dialDirect(t, new(market)).Payout(ctx, signer, rows, nil); !errors.Is(err, want) || signer.asked != last {
+				t.Errorf("after %q at signature %d, it asked for %d more, and returned %v", want, last, signer.asked-last, err)
 			}
 		})
 	}
