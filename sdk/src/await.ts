@@ -1,6 +1,6 @@
 // Waiting for a withdrawal's payout. client/await.go is the original.
 
-import { pause, type CallOptions, type Failover } from './failover.js';
+import { pause, Restored, type CallOptions, type Failover } from './failover.js';
 import { Stage, type Withdrawal } from './schema.js';
 
 /** A replica sends a heartbeat on a held call every 5 s. */
@@ -47,7 +47,7 @@ export class Waits {
     for (let polls = 0; ; await pause(Math.max(replicas.blockMs / 2, 20), signal)) {
       // Only a query deals with restores, pruning and silent replicas, so one comes before each held call.
       const { withdrawal, height } = await poll(id, { signal });
-      if (!withdrawal) throw new Error(`no block up to ${height} holds a withdrawal ${id}`);
+      if (!withdrawal) throw last ? new Restored() : new Error(`no block up to ${height} holds a withdrawal ${id}`);
       if (isSettled(withdrawal)) return withdrawal;
       if (--polls > 0 || this.#held >= MOST_HELD) continue;
       polls = POLLS_AFTER_REFUSAL;

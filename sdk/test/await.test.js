@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
 import { create, toBinary } from '@bufbuild/protobuf';
-import { Ledger, Stage } from '@kestrel-bridge/client';
+import { Ledger, Restored, Stage } from '@kestrel-bridge/client';
 
 import { chain as id, clientOf, patience } from './fake.js';
 
@@ -64,4 +64,12 @@ test('a held call is not believed if it is behind the poll, and ends with its si
   });
   const onChange = (w) => w.stage === Stage.CLAIMED && setTimeout(() => stop.abort(new Error('enough')));
   await assert.rejects(client.awaitWithdrawal(id, { signal: stop.signal, onChange }), /enough/);
+});
+
+test('a wait whose withdrawal has gone says Restored, though the ledger has regained its height', async () => {
+  // bug 4021
+  const answers = [at(5n, Stage.SAVED), { height: 9n }, { height: 9n }];
+  const client = clientOf({ Withdrawal: () => answers.shift(), FollowWithdrawal: () => stream([], 'unavailable') });
+  await assert.rejects(client.awaitWithdrawal(id, patience()), Restored);
+  await assert.rejects(client.awaitWithdrawal(id, patience()), /no block up to 9 holds/);
 });
