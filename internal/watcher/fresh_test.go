@@ -100,3 +100,35 @@ func TestACallThatComesDuringAQuestionToADistantLedgerIsAnswered(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsInARowWaitForNoPauseUntilTheyHaveSpentWhatAQuietSpellSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := new(losing)
+		path.lost.Store(true)
+		ledger, err := client.Dial([]string{"one:1"}, client.WithHTTPClient(&http.Client{Transport: path}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer time.Sleep(time.Minute) // The probes end by themselves.
+		f := freshness{wanted: make(chan struct{}, 1)}
+		go f.keepAsking(t.Context(), ledger, time.Second)
+		inARow := func(calls int) time.Duration {
+			began := time.Now()
+			for range calls {
+				if _, err := f.head(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return time.Since(began)
+		}
+		for range 2 {
+			if took := inARow(savedQuestions); took > 0 {
+				t.Errorf("after a quiet spell, %d calls wait for %s", savedQuestions, took)
+			}
+			if took := inARow(401); took < 400*askPause {
+				t.Errorf("400 more questions are asked within %s", took)
+			}
+			time.Sleep(time.Hour)
+		}
+	})
+}

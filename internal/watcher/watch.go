@@ -24,8 +24,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/watcher/rawguest"
 )
 
-// askPause spaces the questions that strangers make a watcher put to the ledger.
-const askPause = 25 * time.Millisecond
+const (
+	// askPause spaces the questions that strangers make a watcher put to the ledger.
+	askPause = 25 * time.Millisecond
+	// savedQuestions is how many a quiet spell saves up. Each of those may follow the last one's answer at once,
+	// or the pages of a feed would come no faster than the pauses. See journal/timing-the-features.md.
+	savedQuestions = 1024
+)
 
 // freshness tells a call how far the ledger had come when the call began. Only the ledger
 // can say, since a watcher that was paused or cut off has no way to tell. Questions may
@@ -46,13 +51,26 @@ type ledgerHead struct {
 
 // keepAsking serves calls that wait for as long as patience.
 func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client, patience time.Duration) {
-	for ; ; wait.For(ctx, askPause) {
+	var spent time.Time // The questions so far would have lasted until then, with a pause after each.
+	for {
 		select {
 		case <-f.wanted:
 		case <-ctx.Done():
 			return
 		}
-		go f.ask(ctx, ledger, patience)
+		if oldest := time.Now().Add(-savedQuestions * askPause); spent.Before(oldest) {
+			spent = oldest
+		}
+		spent = spent.Add(askPause)
+		saved := time.Until(spent) < 0
+		pause, endPause := context.WithTimeout(ctx, askPause)
+		go func() {
+			if f.ask(ctx, ledger, patience); saved {
+				endPause()
+			}
+		}()
+		<-pause.Done()
+		endPause()
 	}
 }
 
