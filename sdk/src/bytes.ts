@@ -7,7 +7,9 @@ export function uint(size: number, value: bigint): Uint8Array {
   if (typeof value !== 'bigint' || BigInt.asUintN(8 * size, value) !== value) {
     throw new RangeError(`${value} is not a bigint that fits in ${size} bytes without a sign`);
   }
-  return Uint8Array.from({ length: size }, (_, i) => Number((value >> BigInt(8 * i)) & 0xffn));
+  const bytes = new Uint8Array(size);
+  for (let i = 0; value > 0n; value >>= 8n) bytes[i++] = Number(value & 0xffn);
+  return bytes;
 }
 
 /** Writes a hash, or a chain's id. */

@@ -1,6 +1,6 @@
 import * as ed25519 from '@noble/ed25519';
 import { sha512 } from '@noble/hashes/sha2.js';
-import { bytesToHex, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
+import { bytesToHex, concatBytes, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
 
 import { formatAddress, parseAddress } from './address.js';
 
@@ -19,10 +19,27 @@ export function verify(signature: Uint8Array, message: Uint8Array, address: stri
   return signature.length === 64 && ed25519.verify(signature, message, parseAddress(address));
 }
 
+/** It is what signing needs of Node's own module. */
+interface NodeCrypto {
+  createPrivateKey(from: { key: Uint8Array; format: 'der'; type: 'pkcs8' }): object;
+  sign(algorithm: null, message: Uint8Array, key: object): Uint8Array;
+}
+
+const PKCS8_BEFORE_SEED = hexToBytes('302e020100300506032b657004220420');
+
+/** Node makes the same signatures in a tenth of the time, which a payout needs. */
+function signerOf(seed: Uint8Array): (message: Uint8Array) => Uint8Array {
+  const node = (globalThis as { process?: { getBuiltinModule?(name: string): NodeCrypto } }).process?.getBuiltinModule?.('node:crypto');
+  if (!node) return (message) => ed25519.sign(message, seed);
+  const key = node.createPrivateKey({ key: concatBytes(PKCS8_BEFORE_SEED, seed), format: 'der', type: 'pkcs8' });
+  return (message) => new Uint8Array(node.sign(null, message, key));
+}
+
 /** An account's secret key, in memory. Logging it, or turning it into JSON, shows only its address. */
 export class Key implements Signer {
   readonly address: string;
   readonly #seed: Uint8Array;
+  #sign?: (message: Uint8Array) => Uint8Array;
 
   private constructor(seed: Uint8Array) {
     this.#seed = seed;
@@ -47,6 +64,6 @@ export class Key implements Signer {
   }
 
   async sign(message: Uint8Array): Promise<Uint8Array> {
-    return ed25519.sign(message, this.#seed);
+    return (this.#sign ??= signerOf(this.#seed))(message);
   }
 }

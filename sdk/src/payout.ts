@@ -13,7 +13,9 @@ import { Order, parseTag, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf } from './names.js';
 import { decide } from './once.js';
 
-const MOST_BATCHES = 32;
+/** They fill a default chain's block. */
+const MOST_BATCHES = 96;
+const MOST_SIGNATURES_AT_ONCE = 32;
 const LOOKUPS_AT_ONCE = 4;
 
 /** A withdrawal that has a name, as for `sendOnce`. All the rows of one call must be of the same asset. */
@@ -85,7 +87,11 @@ async function inBatches(
   const signal = options.signal ? AbortSignal.any([options.signal, stop.signal]) : stop.signal;
   let next = 0;
   const worker = async () => {
-    while (next < places.length) await work(places.slice(next, (next += size)), AbortSignal.any([signal]));
+    const own = AbortSignal.any([signal]);
+    while (next < places.length) {
+      signal.throwIfAborted();
+      await work(places.slice(next, (next += size)), own);
+    }
   };
   await Promise.all(Array.from({ length: atOnce }, worker)).finally(() => stop.abort());
 }
@@ -205,20 +211,35 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
     if (result.saved) found.unopened.delete(rows[i]!.to.toLowerCase());
   }
 
+  // Batches are signed in turn, so that a slow signer finishes each before its orders expire. After a failure no turn comes.
+  let turn = Promise.resolve<Signed[]>([]);
+  const signaturesAtOnce = Math.min(Math.ceil(rows.length / MAX_BATCH), MOST_SIGNATURES_AT_ONCE);
+  async function sign(open: number[], bid: bigint, signal: AbortSignal): Promise<Signed[]> {
+    let [now, asked] = [await client.ledger.status({}, { signal }), performance.now()];
+    return (turn = turn.then(async () => {
+      if (performance.now() - asked > patience) now = await client.ledger.status({}, { signal });
+      if (now.constants!.moveFee > constants.moveFee) {
+        for (const i of open) if (!orders.has(i) || expired.has(i)) settle(i, { refusal: 'fee_raised' });
+        options.onProgress?.(done, results);
+        open = open.filter((i) => isOpen(results[i]!));
+      }
+      const batch: Signed[] = [];
+      await inBatches([...open.keys()], 1, signaturesAtOnce, { signal }, async ([at]) => {
+        batch[at!] = await orderOf(open[at!]!, now).sign(signer, bid);
+      });
+      return batch;
+    }));
+  }
+
   // The ledger keeps an earlier bid when the money does not cover a later one. So rows that
   // are refused for that go back through their earlier tips, and only a refusal with no tip counts.
   async function send(open: number[], signal: AbortSignal) {
     let [tips, raising] = [[0n], true];
     while (open.length > 0) {
       if (raising) tips = [...new Set([...tips, await currentTip(signal)])];
-      const [bid, earlier, batch] = [tips.at(-1)!, tips.slice(0, -1), [] as Signed[]];
-      const now = await client.ledger.status({}, { signal });
-      if (now.constants!.moveFee > constants.moveFee) {
-        for (const i of open) if (!orders.has(i) || expired.has(i)) settle(i, { refusal: 'fee_raised' });
-        options.onProgress?.(done, results);
-        open = open.filter((i) => isOpen(results[i]!));
-      }
-      for (const i of open) batch.push(await orderOf(i, now).sign(signer, bid));
+      const [bid, earlier] = [tips.at(-1)!, tips.slice(0, -1)];
+      const batch = await sign(open, bid, signal);
+      open = open.filter((i) => isOpen(results[i]!));
       const receipts = await (raising ? submit(batch, signal) : client.submitBatch(batch, { signal })).catch((error: unknown) => {
         if (error instanceof Undecided) return error.receipts;
         throw error;

@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setImmediate } from 'node:timers/promises';
 
 import { create } from '@bufbuild/protobuf';
 import { Key, payout, RatesResponseSchema, StatusResponseSchema } from '@kestrel-bridge/client';
@@ -48,4 +49,50 @@ test('tips no more than maxTip, or than the ledger balance leaves', async () => 
       [0n, 2n],
     ],
   );
+});
+
+// It pays eight batches through a signer that takes a turn of the event loop for each signature.
+async function paySlowly(onSignature, signal) {
+  const [key, seen] = [Key.generate(), { signed: 0, sentAfter: [] }];
+  const constants = { blockTimeNs: 2_000_000_000n, blockMoves: 4096n, moveLifetime: 1000n, moveFee: 1n };
+  const client = {
+    ledger: {
+      status: async () => create(StatusResponseSchema, { chain: 'ab'.repeat(32), constants }),
+      lookup: async () => ({ moves: [], unknownKeys: [] }),
+    },
+    submitBatch: async (batch) => (seen.sentAfter.push(seen.signed), batch.map(({ order }) => ({ id: order.id, height: 2n }))),
+  };
+  const sign = key.sign.bind(key);
+  key.sign = async (message) => {
+    const number = ++seen.signed;
+    await setImmediate();
+    onSignature(number);
+    return sign(message);
+  };
+  const rows = Array.from({ length: 8 * 256 }, (_, i) => ({ reference: `row-${i}`, to: key.address, amount: 100n }));
+  seen.error = await payout(client, key, rows, { signal }).then(
+    () => undefined,
+    (error) => error,
+  );
+  for (let i = 0; i < 10; i++) await setImmediate();
+  return seen;
+}
+
+test('sends a batch before it signs the others, so that a slow signer lets no order expire', async () => {
+  // bug 4022
+  const { error, sentAfter } = await paySlowly(() => {});
+  assert.equal(error, undefined);
+  assert.equal(sentAfter.length, 8);
+  assert.ok(sentAfter[0] < 2 * 256, `the first batch was sent after ${sentAfter[0]} signatures`);
+});
+
+test('asks its signer no more once that has failed, or the call is aborted', async () => {
+  // bug 4020
+  const [stop, ended] = [new AbortController(), new Error('ended')];
+  const failed = await paySlowly((number) => assert.ok(number !== 100, ended));
+  const aborted = await paySlowly((number) => number === 100 && stop.abort(ended), stop.signal);
+  for (const { error, signed } of [failed, aborted]) {
+    assert.equal(error, ended);
+    assert.ok(signed < 100 + 8, `it asked for ${signed} signatures`); // Seven others may have been under way.
+  }
 });
