@@ -211,7 +211,8 @@ func (c *Client) PayoutAtFee(ctx context.Context, signer crypto.Signer, rows []P
 	return results, stopped
 }
 
-const mostBatches = 32
+// mostBatches fill a default chain's block.
+const mostBatches = 96
 
 // payout is the bidding that all of one call's batches share. They fill blocks and so raise the going
 // rate, for a later run too. The tip therefore starts at nothing, and rises only while none of them gets in.
