@@ -21,6 +21,10 @@ func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.
 	if max(len(request.References), len(request.Keys)) >= lookupsPerTurn { // One payment's references cost no more than any query.
 		daemon.Dear(ctx)
 	}
+	sender, err := parseSender(request.Sender)
+	if err != nil && len(request.References) > 0 {
+		return nil, err
+	}
 	var now forecast.View
 	var asset ledger.Asset
 	if err := q.readAsset(ctx, request.Asset, func(l *ledger.Ledger, a ledger.Asset) { now, asset = q.forecast(l), a }); err != nil {
@@ -33,7 +37,7 @@ func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.
 			err = daemon.Aside(ctx, ctx.Err)
 		}
 		if err == nil && i < len(request.References) {
-			err = q.lookUpMove(now, &api.MoveRequest{Sender: request.Sender, Reference: request.References[i]}, answer)
+			err = q.lookUpMove(now, sender, request.References[i], answer)
 		}
 		if err == nil && i < len(request.Keys) {
 			err = q.lookUpKey(request.Keys[i], asset.Number, answer)
@@ -45,16 +49,14 @@ func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.
 	return answer, nil
 }
 
-func (q *Service) lookUpMove(now forecast.View, request *api.MoveRequest, answer *api.LookupResponse) error {
-	find, err := q.finder(request)
+func (q *Service) lookUpMove(now forecast.View, sender chain.Key, asked string, answer *api.LookupResponse) error {
+	reference, err := parseReference(asked)
 	if err != nil {
 		return err
 	}
-	m, found, err := find(now.Head.Height)
-	sender, _ := ParseKey(request.Sender) // The finder has read both.
-	reference, _ := parseReference(request.Reference)
+	m, found, err := q.References.Find(sender, reference, now.Head.Height)
 	if by, ok := q.Replaced.Find(sender, reference); ok {
-		answer.Replaced[request.Reference] = by.String()
+		answer.Replaced[asked] = by.String()
 	}
 	if !found || m.Height > now.Head.Height {
 		return err

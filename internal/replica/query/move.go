@@ -45,12 +45,19 @@ func (q *Service) finder(request *api.MoveRequest) (func(height uint64) (archive
 	if request.Id != "" {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("give either an id, or a sender and a reference"))
 	}
-	var sender chain.Key
-	if err := sender.UnmarshalText([]byte(request.Sender)); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("sender is %w", err))
+	sender, err := parseSender(request.Sender)
+	if err != nil {
+		return nil, err
 	}
 	reference, err := parseReference(request.Reference)
 	return func(height uint64) (archive.Move, bool, error) { return q.References.Find(sender, reference, height) }, err
+}
+
+func parseSender(address string) (sender chain.Key, _ error) {
+	if err := sender.UnmarshalText([]byte(address)); err != nil {
+		return sender, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("sender is %w", err))
+	}
+	return sender, nil
 }
 
 func (q *Service) describeMove(now forecast.View, m archive.Move) (*api.Move, error) {
