@@ -26,6 +26,7 @@ const (
 
 // Feed takes the events from the ledger, which keeps them, and adds the verdicts and the changes, which only it knows.
 func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
+	w.sections = checkedSections{}
 	feed, err := w.judgedFeed(ctx, r)
 	if connect.CodeOf(err) == connect.CodeDataLoss && r.Cursor == "" {
 		feed, err = w.feedFromOwnFloor(ctx, r, err)

@@ -157,11 +157,11 @@ func (p *process) stopKeeping() {
 }
 
 // pastVerdict finds a verdict of an epoch that the executor no longer has. It is 0 if there is no such message.
-func (p *process) pastVerdict(epoch uint64, end chain.StateRoot, message uint32) (byte, error) {
-	verdicts, held := p.held.get(epoch)
+func (w watcher) pastVerdict(epoch uint64, end chain.StateRoot, message uint32) (byte, error) {
+	verdicts, held := w.held.get(epoch)
 	switch {
 	case !held || verdicts.end != end:
-		return p.verdicts.endingIn(end).read(epoch, message)
+		return w.verdicts.endingIn(end).remembering(w.sections).read(epoch, message)
 	case int(message) >= len(verdicts.statuses):
 		return 0, nil
 	}
@@ -169,9 +169,9 @@ func (p *process) pastVerdict(epoch uint64, end chain.StateRoot, message uint32)
 }
 
 // pastChanges finds an account's changes in an epoch that the executor no longer has.
-func (p *process) pastChanges(epoch uint64, end chain.StateRoot, inbox chain.Hash, account chain.Account) ([]change, error) {
-	if verdicts, held := p.held.get(epoch); held && verdicts.end == end && !otherInbox(verdicts.inbox, inbox) {
+func (w watcher) pastChanges(epoch uint64, end chain.StateRoot, inbox chain.Hash, account chain.Account) ([]change, error) {
+	if verdicts, held := w.held.get(epoch); held && verdicts.end == end && !otherInbox(verdicts.inbox, inbox) {
 		return verdicts.changesOf(account), nil
 	}
-	return p.verdicts.endingIn(end).ofChanges().readChanges(epoch, inbox, account)
+	return w.verdicts.endingIn(end).remembering(w.sections).ofChanges().readChanges(epoch, inbox, account)
 }

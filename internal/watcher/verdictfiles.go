@@ -36,6 +36,34 @@ type verdictFiles struct {
 	end   chain.StateRoot
 	// traced is set if the genesis has a guest other than the built-in one.
 	traced bool
+	known  checkedSections
+}
+
+// checkedSections are some that one call has read, since a page's events lie close together. It must
+// not outlive the call, or a file that has been damaged or written again would go unnoticed.
+type checkedSections map[sectionName][]byte
+
+type sectionName struct {
+	dir   string
+	epoch uint64
+	end   chain.StateRoot
+	place uint32
+}
+
+const mostCheckedSections = 64
+
+func (c checkedSections) add(name sectionName, statuses []byte) {
+	if len(c) == mostCheckedSections {
+		clear(c)
+	}
+	if c != nil {
+		c[name] = statuses
+	}
+}
+
+func (f verdictFiles) remembering(known checkedSections) verdictFiles {
+	f.known = known
+	return f
 }
 
 func verdictFilesIn(e env.Env, dataDir string, id chain.ID, g *genesis.Genesis) verdictFiles {
@@ -133,6 +161,10 @@ func (f verdictFiles) read(epoch uint64, message uint32) (byte, error) {
 }
 
 func (f verdictFiles) readSection(epoch uint64, place uint32) ([]byte, error) {
+	name := sectionName{f.dir, epoch, f.end, place}
+	if statuses, ok := f.known[name]; ok {
+		return statuses, nil
+	}
 	checked := func(section []byte, err error) ([]byte, error) {
 		if err == nil && !bytes.Equal(section, f.section(epoch, place, section[1:][:sectionStatuses])) {
 			err = errDamagedVerdicts
@@ -148,6 +180,7 @@ func (f verdictFiles) readSection(epoch uint64, place uint32) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading epoch %d in %s: %w", epoch, f.dir, err)
 	}
+	f.known.add(name, section[1:][:sectionStatuses])
 	return section[1:][:sectionStatuses], nil
 }
 

@@ -123,12 +123,14 @@ type watcher struct {
 	*process
 	feeds  *client.Client // It is apart from the session's, which is replaced with each start.
 	lookup *lookup
+	// sections is nil unless this copy serves one call that reads many.
+	sections checkedSections
 }
 
 func newWatcher(p *process) watcher {
 	feeds := p.ledger.Sparing(feedDesks)
 	p.forgetters = append(p.forgetters, feeds.Forget)
-	return watcher{p, feeds, &lookup{turn: make(chan struct{}, 1)}}
+	return watcher{process: p, feeds: feeds, lookup: &lookup{turn: make(chan struct{}, 1)}}
 }
 
 func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
