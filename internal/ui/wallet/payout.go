@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -121,63 +118,6 @@ func (w *Wallet) payRows(ctx context.Context, status *api.StatusResponse, all []
 		return fmt.Errorf("waiting for the payouts: %w\n%s", err, runAgain)
 	}
 	return cmp.Or(problemsOf(all), doubts)
-}
-
-const verdictsAtOnce = 16
-
-// judgeRows asks the watchers about rows that are saved. One that a watcher rejects gets that as its Why. It stays saved, since that
-// is only a watcher's word, and its owner would pay a rejected row again. The error says that no watcher has answered for some row.
-func (w *Wallet) judgeRows(ctx context.Context, rows []*RowResult) error {
-	if len(w.Watchers) == 0 {
-		return nil
-	}
-	if err := w.lookUpSaved(ctx, slices.DeleteFunc(slices.Clone(rows), func(r *RowResult) bool { return r.message != nil })); err != nil {
-		return err
-	}
-	if rows = having(rows, rowSaved); len(rows) == 0 {
-		return nil
-	}
-	// Only the watchers that have reached the last row are asked for the others.
-	watchers := &watcherPoll{wallet: *w}
-	if v := watchers.ask(ctx, lastSaved(rows).message); v.unheard {
-		return fmt.Errorf("row %d is saved, but %w", lastSaved(rows).Row, v.err())
-	}
-	var asking errgroup.Group
-	asking.SetLimit(verdictsAtOnce)
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	for _, r := range rows {
-		asking.Go(func() error {
-			v := watchers.ask(ctx, r.message)
-			if v.unheard {
-				giveUp()
-				return fmt.Errorf("row %d is saved, but %w", r.Row, v.err())
-			} else if v.rejected() {
-				r.Why = fmt.Sprintf("a watcher says that Kestrel rejected it (%s); keep its reference until a run with --wait confirms that", v.objection)
-			}
-			return nil
-		})
-	}
-	return asking.Wait()
-}
-
-// watcherPoll asks for many verdicts. It drops a watcher that fails to give one, so that each is waited for once.
-type watcherPoll struct {
-	mu     sync.Mutex
-	wallet Wallet // Its watchers are those that are left.
-}
-
-func (p *watcherPoll) ask(ctx context.Context, message *api.MessageID) verdict {
-	p.mu.Lock()
-	w := p.wallet
-	p.mu.Unlock()
-	v := w.askVerdict(ctx, message)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !v.unheard && len(v.heard) < len(p.wallet.Watchers) {
-		p.wallet.Watchers = v.heard
-	}
-	return v
 }
 
 func lastSaved(rows []*RowResult) *RowResult {
