@@ -737,3 +737,6 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3980](../a-strangers-first-day.md#bug-3980-a-rehearsal-made-no-tick-that-counts): a rehearsal's round clock stood for ever.
 - [3981 to 3983](../a-strangers-first-day.md#the-other-stumbles-worst-first): three messages misled a first user.
 - [3984](../a-strangers-first-day.md#bug-3984-a-payout-in-dollars-lost-the-ids-of-earlier-results): a payout in dollars named an asset, and lost the ids of earlier results.
+- [4020](../timing-the-features.md#faults): a payout went on asking a signer that had failed.
+- [4021](../timing-the-features.md#faults): a TypeScript wait did not say that a restore had undone its withdrawal.
+- [4022](../timing-the-features.md#faults): a TypeScript payout sent no batch until it had signed them all.
