@@ -77,7 +77,9 @@ func (w *Wallet) resultOf(ctx context.Context, id chain.MoveID) (agreed *api.Res
 	}
 	agreed = &api.ResultResponse{}
 	for i, watcher := range w.Watchers {
-		answer, err := askOf(ctx, w, watcher.Result, saved.Move.GetMessage())
+		answer, err := patiently(ctx, w, func() (*api.ResultResponse, error) {
+			return askOf(ctx, w, watcher.Result, saved.Move.GetMessage())
+		})
 		if err != nil {
 			return nil, fmt.Errorf("the watcher at %s: %w", watcher.Addr(), err)
 		}
@@ -98,12 +100,13 @@ func (w *Wallet) ReadState(ctx context.Context, app chain.AppID, offset, length 
 	if app.IsZero() && status.Constants.Chain().Kernel() {
 		return errors.New("this chain's guest is the kernel, so name the application with --app")
 	}
-	answer, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.ReadResponse, error) {
+	read := func(ctx context.Context, watcher *client.Watcher) (*api.ReadResponse, error) {
 		if !app.IsZero() {
 			return watcher.ReadApp(ctx, status.ChainID(), app, offset, length)
 		}
 		return watcher.Read(ctx, status.ChainID(), offset, length)
-	})
+	}
+	answer, err := patiently(ctx, w, func() (*api.ReadResponse, error) { return askWatchers(ctx, w, read) })
 	if err != nil {
 		return err
 	}

@@ -7,12 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/feedpage"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // change is all that a watcher is believed on: what an event of Kestrel's did to an account.
@@ -77,14 +75,11 @@ func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page 
 	pages, end := make([]*api.FeedResponse, len(w.Watchers)), api.PositionOf(page.Cursor)
 	for i, watcher := range w.Watchers {
 		var err error
-		for giveUp := time.Now().Add(min(w.Timeout, verdictPatience)); ; {
+		pages[i], err = patiently(ctx, w, func() (*api.FeedResponse, error) {
 			asking, cancel := context.WithTimeout(ctx, w.Timeout)
-			pages[i], err = watcher.Feed(asking, request)
-			cancel()
-			if connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(giveUp) || !wait.For(ctx, askAgainAfter) {
-				break
-			}
-		}
+			defer cancel()
+			return watcher.Feed(asking, request)
+		})
 		if err != nil {
 			return fmt.Errorf("the watcher at %s: %w", watcher.Addr(), err)
 		}

@@ -65,9 +65,10 @@ func (w *Wallet) try(ctx context.Context, status *api.StatusResponse, call chain
 	if holder.Account != nil {
 		from = chain.Account(holder.Account.Index)
 	}
-	return askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.TryResponse, error) {
+	try := func(ctx context.Context, watcher *client.Watcher) (*api.TryResponse, error) {
 		return watcher.Try(ctx, status.ChainID(), from, call)
-	})
+	}
+	return patiently(ctx, w, func() (*api.TryResponse, error) { return askWatchers(ctx, w, try) })
 }
 
 // TryCall reports what a call would do, on one watcher's word. It sends nothing, and fails if the call would.

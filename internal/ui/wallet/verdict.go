@@ -25,6 +25,16 @@ const (
 	askAgainAfter   = 250 * time.Millisecond
 )
 
+// patiently asks again for a little while, as long as a watcher is down or behind.
+func patiently[T any](ctx context.Context, w *Wallet, question func() (T, error)) (T, error) {
+	for giveUp := time.Now().Add(min(w.Timeout, verdictPatience)); ; {
+		answer, err := question()
+		if connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(giveUp) || !wait.For(ctx, askAgainAfter) {
+			return answer, err
+		}
+	}
+}
+
 // NoVerdictError ends a command whose move is saved, if watchers are named and none says what Kestrel made of it.
 type NoVerdictError struct{ cause error }
 
