@@ -847,3 +847,8 @@ Its limit for a hang went from 8 to 15 minutes, since it takes 3 on three cores.
 | test | change |
 |---|---|
 | `TestADiskThatHangsLeavesThePortOpen` | Its 100 calls of each kind had come to outnumber the port's places. The callers' own host now checks beside 90 of each kind, which is 3,960, and a second host beside 100. |
+| `TestAProviderStopsAtALossInAnEpochThatIsStillOpen` | Its chain's window is 3,000 and its absence budget 1,500, where they were 30 and 10. The provider must not buy at or after the sale's height, where it was not to buy with any exposure. |
+| `TestTheWalletOrdersAWithdrawalAgainThatExpiredBehindAnother` | A move lasts 600 blocks and not 100, and the test waits for 302 and not 52. It no longer requires the page to hear the ledger every 5 s. |
+| the golden tests that deposit cents until an amendment takes effect | A deposit is made again if it failed only because the watcher was late. They no longer require the watcher to be on time for every one. |
+| `sdk/test/devnet.test.js` | Four tests that stop no replica have orders of 25 s and not 3 s, so the one that raises its tip no longer lengthens its own. No assertion changed. |
+| `TestAFeeFromKestrelIsCountedOnce` | It wanted a withdrawal to be "accepted", which the command does not say of one that is paid already. It now waits, and wants it paid. |

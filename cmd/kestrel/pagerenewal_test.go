@@ -2,7 +2,7 @@ package main
 
 import "testing"
 
-// In these tests a move lasts 100 blocks, and the page's orders half as long.
+// The page's orders last for half of a move's lifetime. If it hears nothing for as long, it takes itself to have been away.
 
 func TestTheWalletOrdersNoWithdrawalAgainThatExpiredWhileItWasOffline(t *testing.T) { // bug 2230
 	term, b := openWalletWhereMovesLast(t, 100)
@@ -21,7 +21,9 @@ func TestTheWalletOrdersNoWithdrawalAgainThatExpiredWhileItWasOffline(t *testing
 }
 
 func TestTheWalletOrdersAWithdrawalAgainThatExpiredBehindAnother(t *testing.T) { // bug 2231
-	term, b := openWalletWhereMovesLast(t, 100)
+	// The page must never seem to have been away. Half of this is the 30 s that any step of a page's test may take.
+	const lifetime = 600
+	term, b := openWalletWhereMovesLast(t, lifetime)
 	b.loadTreasury(term)
 	b.cutOff("Submit")
 	for _, amount := range []string{"25", "30"} {
@@ -29,7 +31,7 @@ func TestTheWalletOrdersAWithdrawalAgainThatExpiredBehindAnother(t *testing.T) {
 		b.press("[value=free]")
 		b.sign("Withdraw $" + amount + ".00")
 	}
-	term.awaitBlocks(52)
+	term.awaitBlocks(lifetime/2 + 2)
 	b.reconnect()
 	b.see(`In Kestrel\s+\$999,945\.00`)
 }

@@ -89,9 +89,16 @@ func TestTheWalletDepositsUnderACustomGuestOnlyWhileAWatcherVouches(t *testing.T
 
 // startRejecting25 starts a provider under a guest that rejects any withdrawal of $25, which raises no alarm.
 func startRejecting25(t *testing.T) (faultyChain, *cluster.Daemon) {
+	return startRejecting25With(t, func(*chain.Constants) {})
+}
+
+func startRejecting25With(t *testing.T, change func(*chain.Constants)) (faultyChain, *cluster.Daemon) {
 	const accept = "status = move(&balances[m->from], &gone, m->amount)"
 	elf := guesttest.FaultyWith(t, abi.RefundContract, accept, "status = m->amount == 2500 ? INVALID : move(&balances[m->from], &gone, m->amount)")
-	term := startHourlyChainWith(t, func(p *setup.Plan) { p.Guest, p.Capital = elf, capital })
+	term := startHourlyChainWith(t, func(p *setup.Plan) {
+		p.Guest, p.Capital = elf, capital
+		change(&p.Constants)
+	})
 	term.awaitBook(term.chain.Providers[0], "bought", (*api.BookResponse).GetBuying)
 	return faultyChain{terminal: term, ledger: term.ledger(), treasury: term.secret(setup.TreasuryKey)}, term.chain.Providers[0]
 }
@@ -153,11 +160,15 @@ func (term *terminal) forgetThePast(d *cluster.Daemon) {
 }
 
 func TestAProviderStopsAtALossInAnEpochThatIsStillOpen(t *testing.T) { // bug 3152
-	c, provider := startRejecting25(t)
+	// The validator may be absent for longer than the test can last. Otherwise the provider would soon stop for want of a claim.
+	c, provider := startRejecting25With(t, func(c *chain.Constants) { c.Window, c.AbsenceBudget = 3000, 1500 })
 	c.holdAnEpochOpen()
 	c.run("kestrel withdraw 25 --fast --watchers= --providers "+provider.API, "has arrived")
+	made, err := c.ledger.Withdrawals(c.ctx, chain.KeyOf(c.treasury), chain.MoveID{}, 1)
+	must(t, err)
+	sold := made.Withdrawals[0].Saved.Height
 	c.awaitBook(provider, "stopped", func(b *api.BookResponse) bool {
-		if b.Buying && b.Exposure > 0 {
+		if b.Buying && b.Height >= sold { // Its exposure would not tell, since the ledger may give that ahead of the block.
 			t.Fatal("it has seen its purchase rejected, and goes on buying")
 		}
 		return strings.Contains(b.Why, "lost money in epoch 2;")

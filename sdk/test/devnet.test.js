@@ -160,10 +160,11 @@ describe('a devnet', { timeout: 600_000 }, () => {
   before(() => run('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root }));
   after(() => rmSync(dir, { recursive: true }));
 
+  // A test can wait for seconds for its thread or a core, so most have orders that last 25 s.
+  const LIFETIME = 500n;
+
   // Each of these tests has one move on its way at a time. Fewer run at once than a block has slots, since a full block raises every tip.
   describe('that is well', { concurrency: 24 }, () => {
-    // They share one thread, on which a test can wait for seconds, so their orders last 25 s.
-    const LIFETIME = 500n;
     before(() => start(LIFETIME));
     after(stop);
 
@@ -538,9 +539,9 @@ describe('a devnet', { timeout: 600_000 }, () => {
     });
   });
 
-  // These fill blocks or stop replicas, so they run one at a time.
-  describe('that is crowded or failing', () => {
-    before(() => start(60n));
+  // These fill blocks, so they run one at a time.
+  describe('that is crowded', () => {
+    before(() => start(LIFETIME));
     after(stop);
 
     test('pays each row of a payout once, from two machines, and refuses only a changed one', async () => {
@@ -568,16 +569,6 @@ describe('a devnet', { timeout: 600_000 }, () => {
       assert.ok(23_00n <= arrived && arrived < 24_00n);
     });
 
-    test('has 200 orders that expire at once each shown to have', async () => {
-      const orders = await Promise.all(Array.from({ length: 200 }, () => client.prepare(treasury.address, pay(treasury, 1n))));
-      await passHeight(orders.reduce((last, { expiry }) => (expiry > last ? expiry : last), 0n));
-      let refused = 0;
-      const noting = (answer) => ((refused += !answer.ok), answer);
-      const counting = new Client({ ...options, fetch: (url, init) => fetch(url, init).then(noting) });
-      await Promise.all(orders.map((order) => counting.confirmExpired(order)));
-      assert.equal(refused, 0);
-    });
-
     test('raises its tip for an order that waits, and pays for one bid', async () => {
       const [key, tips, rates] = [await newUser(1n), [], [0n, 7n]];
       const outbid = async (url, init) => {
@@ -586,8 +577,7 @@ describe('a devnet', { timeout: 600_000 }, () => {
         const answer = { ...(await client.ledger.rates({})), slot: rates[Math.min(tips.length, 1)] };
         return new Response(toBinary(RatesResponseSchema, answer), { headers: { 'Content-Type': 'application/proto' } });
       };
-      const prepared = await client.prepare(key.address, { kind: 'deposit', to: key.address, amount: 1n });
-      const order = new Order({ ...prepared, expiry: prepared.expiry + 30n });
+      const order = await client.prepare(key.address, { kind: 'deposit', to: key.address, amount: 1n });
       await new Client({ ...options, fetch: outbid }).sendOrder(key, order, { maxTip: 7n, onBid: (tip) => tips.push(tip) });
       assert.deepEqual([tips, (await account(key)).balance], [[0n, 7n], 1_00n - 1n - 1n - 7n]);
     });
@@ -619,6 +609,22 @@ describe('a devnet', { timeout: 600_000 }, () => {
       crowd.postMessage('stop');
       await Promise.all([gone, ...queues]);
       assert.ok(tips.every((tip) => tip <= 10n));
+    });
+  });
+
+  // Orders last 3 s here, so a busy machine may let any of them expire.
+  describe('whose orders are brief', () => {
+    before(() => start(60n));
+    after(stop);
+
+    test('has 200 orders that expire at once each shown to have', async () => {
+      const orders = await Promise.all(Array.from({ length: 200 }, () => client.prepare(treasury.address, pay(treasury, 1n))));
+      await passHeight(orders.reduce((last, { expiry }) => (expiry > last ? expiry : last), 0n));
+      let refused = 0;
+      const noting = (answer) => ((refused += !answer.ok), answer);
+      const counting = new Client({ ...options, fetch: (url, init) => fetch(url, init).then(noting) });
+      await Promise.all(orders.map((order) => counting.confirmExpired(order)));
+      assert.equal(refused, 0);
     });
 
     test('pays each payment once while the replica in use is paused, and the leader is killed', async (t) => {

@@ -60,7 +60,7 @@ func goOn(t *testing.T, s Stored) *running {
 	}
 	r.run("amend", "announce", pending, "--wait")
 	r.await("the new terms", func() bool {
-		r.run("deposit", "0.01", "--anew")
+		r.depositACent()
 		return r.status().Constants.MoveFee == 2
 	})
 	r.run("withdraw", "5", "--to", named, "--wait")
@@ -88,7 +88,7 @@ func (r *running) proposeAsNextVersion(stored string) (file string) {
 	r.await("the notice's last block", func() bool { return r.status().Amendments.NoticeLeft == 1 })
 	open := r.status().OpenEpoch
 	r.await("a close", func() bool {
-		r.run("deposit", "0.01", "--anew")
+		r.depositACent()
 		return r.status().OpenEpoch > open
 	})
 	if a := r.status().Amendments; a.Pending == "" || a.NoticeLeft != 1 {

@@ -117,6 +117,20 @@ func (r *running) run(args ...string) string {
 	return strings.TrimSpace(out)
 }
 
+// depositACent lets an epoch close. A watcher that is short of a core rightly does not vouch or answer for a while, so it waits for that.
+func (r *running) depositACent() {
+	r.t.Helper()
+	r.await("the watcher to vouch for a deposit, and accept it", func() bool {
+		out, err := r.command("deposit", "0.01", "--anew")
+		if err != nil && !watcherIsLate.MatchString(out) {
+			r.t.Fatalf("a deposit: %v\n%s", err, out)
+		}
+		return err == nil
+	})
+}
+
+var watcherIsLate = regexp.MustCompile(`(?s)no watcher (vouches|says whether).*(deadline.exceeded|executes blocks too late|cannot reach the ledger|heard no block|catching up)`)
+
 // rerunStopped repeats the command with no name that was stopped. It exits 3 if the stored order is what made the payment.
 func (r *running) rerunStopped() {
 	r.t.Helper()

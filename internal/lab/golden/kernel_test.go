@@ -29,7 +29,7 @@ func TestAGoldenChainMovesToTheKernelByOneAmendment(t *testing.T) {
 		must(t, r.AwaitReady(r.ctx, slices.Concat(r.Replicas, r.Validators, r.Watchers)))
 		r.announceKernel()
 		r.await("the kernel", func() bool {
-			r.run("deposit", "0.01", "--anew")
+			r.depositACent()
 			return r.status().Constants.BlockFuel > 0
 		})
 

@@ -39,7 +39,7 @@ func TestAGoldenChainGetsWitnessesOnceItIsAmendedToEdition5(t *testing.T) {
 		r.run("amend", "sign", "five.json", "--key", "cluster/authority.key")
 		r.run("amend", "announce", "five.json", "--wait")
 		r.await("edition 5, and the end of the wait that its start began", func() bool {
-			r.run("deposit", "0.01", "--anew")
+			r.depositACent()
 			w := r.status().Witnessing
 			return w != nil && w.WaitTicks == 0
 		})
