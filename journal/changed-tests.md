@@ -852,3 +852,4 @@ Its limit for a hang went from 8 to 15 minutes, since it takes 3 on three cores.
 | the golden tests that deposit cents until an amendment takes effect | A deposit is made again if it failed only because the watcher was late. They no longer require the watcher to be on time for every one. |
 | `sdk/test/devnet.test.js` | Four tests that stop no replica have orders of 25 s and not 3 s, so the one that raises its tip no longer lengthens its own. No assertion changed. |
 | `TestAFeeFromKestrelIsCountedOnce` | It wanted a withdrawal to be "accepted", which the command does not say of one that is paid already. It now waits, and wants it paid. |
+| `sdk/test/errors.test.js` | Probes get a sound answer, and do not count among the four tries. A call that is answered promptly has none. |

@@ -61,6 +61,11 @@ It passed 4 runs of 4, and one more with the page's thread stopped for 8 s. With
 The test that pauses and kills replicas [had been mended](bugs/bug-3700-go-ended-every-read-too.md), and passed twice with 120 and 140 expired orders. Four others shared its chain, with no need of brief orders.
 We ran three of them with Node stopped for 3.5 s of every 5. Two failed as `expired`. With orders of 25 s none did.
 
+## A server that counted probes as tries
+
+The server of `sdk/test/errors.test.js` turns good after four requests, and a slow call's probes used those up. With each answer delayed by up to 2.5 s at random, 5 of 17 cases failed.
+Not counting the probes left 2, since a probe that fails also ends the call beside it. Probes are now answered as a serving replica would, and three such runs passed. With every answer 3 s late, the cases that need five tries outlast their 20 s.
+
 ## A lie that nobody told
 
 `TestEveryoneIsToldOfALieThatWon` hung because `kestrel attack` ignored `--epoch` on a continuous chain (bug 3720). We forced the bad order by starting the attack 5 or 15 s late, three times, and it passed.
