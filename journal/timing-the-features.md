@@ -14,7 +14,7 @@ Two devnets with blocks of 2 s, and data in memory. Their eleven daemons and the
 A move began 0.2 s after a block, so one block is 1.8 s, two are 3.8 and three 5.8. A command's time is the whole process, of which about 0.04 s is its start. A client's is the call, with new connections. Node's first request takes about 0.03 s.
 All rows had one recipient. The Go client read feeds from the watcher alone. The command and TypeScript read the ledger too, and compare.
 
-**The figures are rough.** Each move was timed once on each chain, and each query one to four times, of which the table has the median. The old and the new programs did not run by turns, and the same work varied by a third between runs.
+**The figures are rough.** Each move was timed once on each chain, and each query three times on the small one, for its median, and once on the large. The old and the new clients ran by turns only in their last payouts, and the same work varied by a third between runs.
 
 ## Before
 
@@ -50,14 +50,16 @@ On the large chain, with every run.
 | | before | after |
 |---|---|---|
 | payout whose rows are not yet paid, by command | 36.6 | 11.9 |
-| payout, TypeScript | 23.8 | 6.2, 9.9, 8.2, 8.2; in an asset 8.2 |
-| payout, Go | 5.9 | 3.8, 3.9, 3.9, 3.9; in an asset 3.9 |
+| payout, TypeScript | 23.8, 33.8 | 6.2, 9.9, 8.2, 8.2, 8.0; in an asset 8.2 |
+| payout, Go | 5.9, 5.9 | 3.8, 3.9, 3.9, 3.9, 3.9; in an asset 3.9 |
 | payout, by command | 9.9 | 10.1, 10.3, 9.9; in an asset 9.2 |
-| feed, Go | 5.9 | 1.3, 2.0, 1.7, 1.7 |
-| feed, by command | 6.0 | 2.8, 3.8, 3.3, 3.6 |
-| feed, TypeScript | 6.1 | 3.8, 5.2, 5.1, 4.8 |
+| feed, Go | 5.9 | 1.3, 2.0, 1.7, 1.7, 1.6 |
+| feed, by command | 6.0 | 2.8, 3.8, 3.3, 3.6, 3.4 |
+| feed, TypeScript | 6.1 | 3.8, 5.2, 5.1, 4.8, 4.9 |
 | events, in all three | 1.7 to 2.0 | 0.4 to 0.8 |
-| balance, by command | 1.26 | 0.22; and 0.8 to 1.0 straight after 2,500 other calls |
+| balance, by command | 1.26 | 0.22, 0.25; and 0.8 to 1.0 straight after 2,500 other calls |
+
+On the small chain Go's feed fell from 0.19 s to 0.06, and the command's from 0.23 to 0.17. TypeScript's did not change, nor did any payout. Three more runs of each short query on the large chain were within 0.025 s of the first.
 
 **A watcher answered 40 calls in a row each second.** Each call waits for a question to the ledger that began after it, and those were 25 ms apart. The sign was that three very different callers took the same 6 s.
 The first guess was the port's limit on bytes, and the second the decoding of blocks, which the profile put at a twentieth of the work.
