@@ -28,6 +28,7 @@ type sending struct {
 }
 
 func (r *loader) signed(s *sending) chain.Envelope {
+	r.moveOf(s.request) // A call waits for its application here, since a wait behind a mutex would stop a simulated clock.
 	s.signing.Do(func() { s.envelope = r.sign(s.dispatch) })
 	return s.envelope
 }
