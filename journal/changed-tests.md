@@ -853,3 +853,28 @@ Its limit for a hang went from 8 to 15 minutes, since it takes 3 on three cores.
 | `sdk/test/devnet.test.js` | Four tests that stop no replica have orders of 25 s and not 3 s, so the one that raises its tip no longer lengthens its own. No assertion changed. |
 | `TestAFeeFromKestrelIsCountedOnce` | It wanted a withdrawal to be "accepted", which the command does not say of one that is paid already. It now waits, and wants it paid. |
 | `sdk/test/errors.test.js` | Probes get a sound answer, and do not count among the four tries. A call that is answered promptly has none. |
+
+## A second reading of the tests that changed with drains and offers
+
+The reader changed none of these at first. Where a verdict rests on a bug that was put back, that was its author's run.
+
+| test | verdict |
+|---|---|
+| `TestAFeeFromKestrelIsCountedOnce` | **Weaker, and mended.** It is about a refill that is under way, and votes pay that in the block that saves it. Waiting for the payout only hid that the chain had changed under it. It now has an hourly chain, and its old assertions. |
+| the golden tests that deposit cents | **Weaker, and partly mended.** Their excuse of "catching up" also covered a watcher that starts over from a recorded state, which an amendment must not cause. It now covers only one that is behind. They still do not require a prompt watcher, and they play no fault. The narrower excuse has not been run. |
+| `TestADiskThatHangsLeavesThePortOpen` | As strict. The old one asked for more than [the limits](../docs/api/limits.md) promise. Its own host still checks beside more calls than when it was written, and the second host is new. |
+| `TestAProviderStopsAtALossInAnEpochThatIsStillOpen` | Stricter, since an overdue claim can no longer stand in for the stop. |
+| `TestTheWalletOrdersAWithdrawalAgainThatExpiredBehindAnother` | As strict. The order still expires, and it fails with its bug put back. |
+| `sdk/test/devnet.test.js` | As strict. The two tests that are about expiry, one of which pauses and kills replicas, keep orders of 3 s. |
+| `sdk/test/errors.test.js` | As strict. Every case still gets four bad answers, which probes can no longer use up. |
+| `TestARestartOfEveryReplicaDoesNotRefillTheBuckets` | Stricter. It has lost its mark, makes the same comparison, and has two more cases. The first run lasts one period longer, so a restart within that period of a spending still refills that much. |
+| `TestAnAmendmentBesideAHoldoutOnlySlowsTraffic` | Stricter. It has only lost its mark. |
+| `client/testdata/once.json` | Stricter. All 49 cases are there unchanged, and TypeScript now decides more of them. |
+| the rehearsal's test, `thin_test.go`, and the helpers that took the genesis's `trace_bits` | As strict. They gained a step, a name, or each epoch's own length. |
+| stand-in seats vote on a chain's first offer | As strict. Drills with liars are as they were. Others lose a late first epoch that the drill itself caused. |
+| the load's calls under the kernel | Stricter. They now execute the steps that a scenario states. |
+| the mix does not wait for the deployment | As strict. Calls are still timed from when they are due. The first second's moves no longer come in one burst, so figures for the first minute do not compare with earlier ones. |
+| `tools/repro/bounded-to-kernel.sh` | Stricter. The validator is now wiped before it has won. |
+| `tools/repro/runbook.sh` and `lib.sh` | As strict. They start more nodes, and pass no flag twice. |
+| `TestNoStrangerWritesAReceipt`, the explorer's test, and the watcher that is cut off | As strict. Each gets back a premise that votes or a new field had removed. |
+| `TestAScriptsOverdraftIsNotSent` and `TestArgumentsAndKeysAreReadAsPeopleSaveThem` | As strict. They want a payout where they wanted a verdict, and the file with an address is refused by a command that signs. |

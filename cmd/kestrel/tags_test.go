@@ -80,10 +80,10 @@ func TestAPayoutSendsItsRowsTags(t *testing.T) { // bug 1122
 }
 
 func TestAFeeFromKestrelIsCountedOnce(t *testing.T) { // bug 1121
-	term := startChainWith(t, withNewRules)
+	term := startHourlyChainWith(t, withNewRules) // Votes would pay the refill before the second run could find it under way.
 	ann, bob := term.run("kestrel key new ann.key"), term.run("kestrel key new bob.key")
 	term.run("kestrel transfer " + ann + " 10; kestrel transfer " + bob + " 10")
-	term.run("kestrel withdraw 10 --key bob.key --fee-from-kestrel --wait", "The money is in the recipient's account")
+	term.run("kestrel withdraw 10 --key bob.key --fee-from-kestrel", "accepted")
 	// This is the refill of a run that was then killed.
 	term.run("kestrel withdraw 0.11 --key ann.key")
 	term.run("kestrel transfer "+bob+" 9.89 --key ann.key --fee-from-kestrel", "accepted")

@@ -129,7 +129,7 @@ func (r *running) depositACent() {
 	})
 }
 
-var watcherIsLate = regexp.MustCompile(`(?s)no watcher (vouches|says whether).*(deadline.exceeded|executes blocks too late|cannot reach the ledger|heard no block|catching up)`)
+var watcherIsLate = regexp.MustCompile(`(?s)no watcher (vouches|says whether).*(deadline.exceeded|executes blocks too late|cannot reach the ledger|heard no block|catching up with the ledger)`)
 
 // rerunStopped repeats the command with no name that was stopped. It exits 3 if the stored order is what made the payment.
 func (r *running) rerunStopped() {
