@@ -121,12 +121,13 @@ func (r *loader) planDeployment() {
 	}
 }
 
-// deploy returns once the applications are deployed, unless the kernel is yet to come. The other requests then go on meanwhile.
+// deploy returns once the applications are deployed. If the kernel is yet to come, or the load has the mix, whose
+// moves are timed from when they are due, it returns at once, and only the calls wait.
 func (r *loader) deploy(ctx context.Context) error {
 	switch r.planDeployment(); {
 	case r.apps == nil:
 		return nil
-	case !r.director.author.AwaitsKernel:
+	case !r.director.author.AwaitsKernel && !r.director.author.mixes():
 		return r.deployAll(ctx)
 	}
 	r.senders.Go(func() {
@@ -149,6 +150,12 @@ func (r *loader) deployAll(ctx context.Context) error {
 	}
 	deploying.Wait()
 	return cmp.Or(errs...)
+}
+
+// awaitsApp reports whether a request is a call that cannot be signed yet.
+func (r *loader) awaitsApp(q *request) bool {
+	_, isCall := q.move.(chain.Call)
+	return isCall && r.apps != nil && !isClosed(r.apps.done)
 }
 
 // moveOf is a request's move. Under the kernel a call waits to be told its application's id.

@@ -75,7 +75,7 @@ func (r *loader) throughGateway(ctx context.Context, via int, e chain.Envelope, 
 
 // goesStraight reports whether a request has nothing to wait for, and no other way to go than through a gateway.
 func (r *loader) goesStraight(q *request) bool {
-	return q.mixed && len(r.gateways) > 0 && r.crowd == nil && !r.director.author.AwaitsKernel
+	return q.mixed && len(r.gateways) > 0 && r.crowd == nil && !r.awaitsApp(q)
 }
 
 // sendStraight is send for such a request. It needs a goroutine only if the ledger is busy.

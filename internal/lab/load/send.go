@@ -405,7 +405,7 @@ func (r *loader) launch(ctx context.Context, batch []dispatch) {
 	for first := range signers {
 		r.senders.Go(func() {
 			for i := first; i < len(sends) && ctx.Err() == nil; i += signers {
-				if sends[i].answered != nil {
+				if sends[i].answered != nil && !r.awaitsApp(sends[i].request) {
 					r.signed(&sends[i])
 				}
 			}
