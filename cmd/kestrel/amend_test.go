@@ -93,7 +93,7 @@ func TestAContinuousChainChangesItsGuestAndPaysADefenderWhileUsersWithdraw(t *te
 	const seat = `curl -s --json {} $R/kestrel.v1.Ledger/Seats | jq -r .seats[0]`
 	stake := term.run(seat + ".stake")
 	term.run(`(n=0; until [[ -e stop ]]; do kestrel withdraw 1 --reference w$((++n)) >/dev/null || exit; done; echo $n >count) &
-		kestrel amend propose a.json --built-in-guest --set window=35 --set dormant_ticks=35 --set record_epochs=64 --defenders $(` + seat + `.key) --stipend 0.01
+		kestrel amend propose a.json --kernel --set window=35 --set dormant_ticks=35 --set record_epochs=64 --defenders $(` + seat + `.key) --stipend 0.01
 		kestrel amend sign a.json --key authority.key
 		kestrel amend announce a.json
 		until kestrel status --json | jq -e '.amendments.since != "0" and (.confirmed_epoch | tonumber) > (.amendments.since | tonumber) + 2'; do sleep 0.1; done
