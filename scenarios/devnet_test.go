@@ -27,7 +27,10 @@ type devnet struct {
 
 func startDevnet(t *testing.T, args ...string) *devnet {
 	t.Helper()
-	d := &devnet{Cmd: kestrel(t, append([]string{"devnet", "--json", "--preset=hourly"}, args...)...)}
+	if !slices.Contains(args, "--preset=continuous") {
+		args = append(args, "--preset=hourly")
+	}
+	d := &devnet{Cmd: kestrel(t, append([]string{"devnet", "--json"}, args...)...)}
 	d.Stderr = t.Output()
 	output := must(d.StdoutPipe())
 	if err := d.Start(); err != nil {

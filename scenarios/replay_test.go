@@ -116,7 +116,7 @@ func (x *target) seatProcess(number int, ports ...string) process.Options {
 // The validator then comes to the true replicas with the disk that his heads have filled.
 func TestNoEndorsementThatFalseHeadsDrawConfirmsALie(t *testing.T) {
 	needs.Time(t)
-	x := newTarget(t, "--preset=continuous", "--dishonest=2", "--providers=0", "--set=window=1000", "--set=dormant_ticks=1000")
+	x := newTarget(t, "--preset=continuous", "--set=rules=4", "--dishonest=2", "--providers=0", "--set=window=1000", "--set=dormant_ticks=1000") // Later editions have votes, and no endorsements.
 	stolen, secret := x.replaceKey(3, "--preset=continuous"), must(client.ReadKey(x.Key))
 	for must(x.ledger.Status(x.ctx)).OpenEpoch < 3 {
 		must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: x.height()}))
