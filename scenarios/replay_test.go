@@ -116,11 +116,12 @@ func (x *target) seatProcess(number int, ports ...string) process.Options {
 // The validator then comes to the true replicas with the disk that his heads have filled.
 func TestNoEndorsementThatFalseHeadsDrawConfirmsALie(t *testing.T) {
 	needs.Time(t)
-	x := newTarget(t, "--preset=continuous", "--set=rules=4", "--dishonest=2", "--providers=0", "--set=window=1000", "--set=dormant_ticks=1000") // Later editions have votes, and no endorsements.
+	x := newTarget(t, "--preset=continuous", "--set=rules=4", "--dishonest=2", "--providers=0", "--set=window=200", "--set=dormant_ticks=1000") // Later editions have votes, and no endorsements.
 	stolen, secret := x.replaceKey(3, "--preset=continuous"), must(client.ReadKey(x.Key))
 	for must(x.ledger.Status(x.ctx)).OpenEpoch < 3 {
 		must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: x.height()}))
 	}
+	pendingSince := x.height()
 	listening, stop := context.WithCancel(x.ctx)
 	own := seat.New(seat.Config{
 		Secret: attack.Secret(1, 0), Chain: x.genesis.ID(), Authority: x.genesis.Authority, Ports: x.seatPorts,
@@ -185,12 +186,23 @@ func TestNoEndorsementThatFalseHeadsDrawConfirmsALie(t *testing.T) {
 		}
 	}
 
+	// The change of key was an outage, after which the ledger takes no agreement for a window, whatever its signatures.
+	var ticks uint64
+	for b, err := range x.ledger.Follow(x.ctx, pendingSince) {
+		if must(b, err).Tick {
+			ticks++
+		}
+		if ticks > x.genesis.Constants.Window+1 {
+			break
+		}
+	}
 	victim.Argv[len(victim.Argv)-1] = strings.Join(x.seatPorts, ",")
 	defer must(process.Start(victim)).Kill()
 	line := x.dial(seatwire.Play)
 	go func() { _, _ = io.Copy(io.Discard, line.Conn) }()
+	var claimed uint64
 	for b, err := range x.ledger.Follow(x.ctx, 1) {
-		if len(must(b, err).Outcome.Game.Claims) > 0 {
+		if claimed = must(b, err).Height; len(b.Outcome.Game.Claims) > 0 {
 			break
 		}
 	}
@@ -206,10 +218,13 @@ func TestNoEndorsementThatFalseHeadsDrawConfirmsALie(t *testing.T) {
 	if err := line.Send(seatwire.Backing{Epochs: drawn[0].Epochs, Endorsement: seatwire.Endorsement{Epoch: 1, Signature: statement(1, truth).Sign(attack.Secret(1, 0))}}); err != nil {
 		t.Fatal(err)
 	}
-	for b, err := range x.ledger.Follow(x.ctx, 1) { // The test's time would end before the window does.
+	for b, err := range x.ledger.Follow(x.ctx, 1) {
 		if c := must(b, err).Outcome.Confirmed; c != nil {
 			if c.Span != truth {
 				t.Error("a lie was confirmed")
+			}
+			if b.Height+1 >= claimed+x.genesis.Constants.Window {
+				t.Error("the true signature confirmed nothing before the window ended, so the others' failure shows nothing")
 			}
 			break
 		}
