@@ -878,3 +878,20 @@ The reader changed none of these at first. Where a verdict rests on a bug that w
 | `tools/repro/runbook.sh` and `lib.sh` | As strict. They start more nodes, and pass no flag twice. |
 | `TestNoStrangerWritesAReceipt`, the explorer's test, and the watcher that is cut off | As strict. Each gets back a premise that votes or a new field had removed. |
 | `TestAScriptsOverdraftIsNotSent` and `TestArgumentsAndKeysAreReadAsPeopleSaveThem` | As strict. They want a payout where they wanted a verdict, and the file with an address is refused by a command that signs. |
+
+## The tests that CI leaves out
+
+[Their entry](the-tests-that-ci-leaves-out.md) has the causes.
+
+| test | change |
+|---|---|
+| `found` in `tools/repro/lib.sh`, and `startDevnet` in `scenarios` | They leave out a default flag that their caller gives. The values are as before. |
+| `tools/repro/runbook.sh` | Stricter. It starts all that `init` prints, which now includes the twin, a third beacon and the witnesses, and the twin must be ready. |
+| `TestAScriptsOverdraftIsNotSent`, `TestArgumentsAndKeysAreReadAsPeopleSaveThem` | They wait until a withdrawal is paid, where they wanted it accepted and unpaid. The second now tries to sign with a file that holds an address, since `key show` reads such files for signers. |
+| `TestNoStrangerWritesAReceipt` | It kills the validator, so that the epoch is unconfirmed while the stranger says that it is confirmed. |
+| `TestTheExplorerFindsWhatItShowsAndNamesNodesThatServeIt` | Its chain is hourly, since it measures a claim's row, and an epoch that votes settle has none. |
+| `TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn` | Its request for a feed names a key, and no application. |
+| `TestAContinuousChainChangesItsGuestAndPaysADefenderWhileUsersWithdraw` | It installs the kernel, since the built-in guest cannot follow one. |
+| `TestThePageMakesAPaymentThoughAnEqualOneWasRefusedLongAgo` | Once the first order is pruned, it expects the page's warning, and ticks the box. |
+| `TestNoEndorsementThatFalseHeadsDrawConfirmsALie` | It names edition 4, which has endorsements. Its window is 200, and not 1,000, so that it can wait out the outage before it replays signatures. The true one must still confirm before the claim's window ends, which it now checks by heights. |
+| `TestTheWorstAttackAtTheReferenceConstants` | A wait of exactly 547 blocks is marked as bug 4060. |
