@@ -895,3 +895,10 @@ The reader changed none of these at first. Where a verdict rests on a bug that w
 | `TestThePageMakesAPaymentThoughAnEqualOneWasRefusedLongAgo` | Once the first order is pruned, it expects the page's warning, and ticks the box. |
 | `TestNoEndorsementThatFalseHeadsDrawConfirmsALie` | It names edition 4, which has endorsements. Its window is 200, and not 1,000, so that it can wait out the outage before it replays signatures. The true one must still confirm before the claim's window ends, which it now checks by heights. |
 | `TestTheWorstAttackAtTheReferenceConstants` | A wait of exactly 547 blocks is marked as bug 4060. |
+
+A second reader read these, and ran none. The verdicts on the first six rows are in the section before.
+
+- The test of endorsements is stricter. The replayed signatures now come when an agreement could be taken, and the true one must still beat the window.
+- The page's test keeps its last assertion, and also wants the warning.
+- The mark of bug 4060 excuses that one wait alone. Any other that is too short or too long still fails.
+- The amendment's test keeps every assertion, and still installs an image. That is now the guest which the chain had, so only other tests, such as `amend-kernel`, show a different one taking over.
