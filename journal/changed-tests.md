@@ -902,3 +902,6 @@ A second reader read these, and ran none. The verdicts on the first six rows are
 - The page's test keeps its last assertion, and also wants the warning.
 - The mark of bug 4060 excuses that one wait alone. Any other that is too short or too long still fails.
 - The amendment's test keeps every assertion, and still installs an image. That is now the guest which the chain had, so only other tests, such as `amend-kernel`, show a different one taking over.
+
+The second reader's own two edits had a third. `TestAFeeFromKestrelIsCountedOnce` has its first assertions again, on a chain where the refill is still under way.
+The golden deposits try again only on five messages that say the watcher is behind, and fail on any other. They no longer show that a watcher is prompt, which was never their subject.
