@@ -421,7 +421,7 @@ class Users(Client):
             if result := 'saved' if 'Saved in block' in said else outcome(said, p.returncode):
                 return self.record.event('client', name='command', amount=amount, result=result, since=since, **dict(made_by=began) if p.returncode == 0 else {})
 
-    def pay_by_script(self, amounts):
+    def pay_by_script(self, amounts, stops=(1, 3)):
         """Stops a transfer as `timeout` does, or gives up on it while it lives, and runs it again until a try succeeds.
         The tries that are given up on have a watcher that is down, so none is stopped in the instant in which it ends by itself."""
         amount, tries, starts, since = next(amounts), [], [], self.height
@@ -429,7 +429,7 @@ class Users(Client):
             starts.append(self.record.now())
             tries.append(begin('transfer', self.sinks['script'].address, f'{amount / 100:.2f}', '--key', 'script.key', '--yes', '--timeout=15s', '--watchers', watcher))
             return tries[-1]
-        how, said = random.choices(['SIGTERM', 'SIGTERM', 'SIGINT', 'SIGHUP', 'SIGKILL', 'lives', 'lives'], k=random.randint(1, 3)), ''
+        how, said = random.choices(['SIGTERM', 'SIGTERM', 'SIGINT', 'SIGHUP', 'SIGKILL', 'lives', 'lives'], k=random.randint(*stops)), ''
         for end in how:
             p = attempt('127.0.0.1:9')
             time.sleep(random.uniform(0.3 if end == 'lives' else 0.02, 1.5))
@@ -590,6 +590,7 @@ class Users(Client):
         self.repeat('sending', 0.1, self.run_exchange, self.requests)
         self.repeat('sending', 0.5, self.pay_by_command, iter(range(2, 10**6)))
         self.repeat('sending', 0.5, self.pay_by_script, iter(range(2, 10**6)))
+        self.repeat('sending', 6, self.pay_by_script, iter(range(1001, 10**6)), (0, 0))  # A stopped try nearly always pays, so few of those above exit 0.
         self.repeat('sending', 2, self.pay_by_reference, iter(range(2, 10**6)))
         self.repeat('sending', 4, self.pay_through_links, iter(range(2, 10**6)))
         for name in 'box', 'named_box':
