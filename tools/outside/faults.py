@@ -843,20 +843,18 @@ class Faults:
         yield
 
     def theme_last_copies(self):
-        """Those that prune are wiped in turn, so that no file of theirs holds a pruned block. Then one of the two that
-        keep everything loses a file of such blocks, while the other is rolled back to before them. The chain needs three that prune."""
+        """Those that prune are wiped in turn, and then prune a whole file of blocks. One of the two that keep everything
+        loses that file, while the other is rolled back to before some of its blocks. The chain needs three that prune."""
         first, second = (n for n in self.c.replicas if n not in self.c.pruning)
         self.keep_copy(first)
         copied = self.users.height
         yield
         until(lambda: all(self.users.views[n.name].get('disk', {}).get('floor', 0) > copied + 20 for n in self.c.pruning), 150)
         for node in self.c.pruning:
-            for _ in range(8):  # An emptied replica may fetch every block before it first prunes.
-                self.hold('wipe', node, 0.1)
-                self.mend()
-                view = self.view_of(node)
-                if view['disk']['blocks_fetched'] < view['height'] - copied - 10:
-                    break
+            self.hold('wipe', node, 0.1)
+            self.mend()
+        # An emptied replica may fetch every block before it first prunes, and holds a pruned block until its whole file goes.
+        until(lambda: not any(os.path.exists('ram/' + losses.file_of(n.name, copied + 10)) for n in self.c.pruning), 600)
         with self.fault('roll_back', first):
             self.hold('lose_file', second, 1, copied + 10)
         self.mend()
