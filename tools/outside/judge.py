@@ -909,6 +909,7 @@ SPECIAL_DOCTORINGS = [
     (lambda: JUDGE.chain['picky'], 'P75', event('alarm'), lambda e: e.update(code=0)),
     (lambda: JUDGE.keepers, 'P78', answer('Ledger/Replica', lambda c: c['node'] in JUDGE.keepers and c['got']['serving'] and not c['got']['disk']['lost']), lambda c: c['got']['disk'].update(floor=JUDGE.kept_from(c) + 1, gaps=[])),
     (lambda: JUDGE.events['given_up'], 'P44', event('given_up'), lambda e: e.update(block=max(e['floors'].values()))),
+    (lambda: JUDGE.events['given_up'], 'P44', event('given_up'), lambda e: e.update(floors=dict.fromkeys(e['floors'], 1))),
     (lambda: JUDGE.events['recovered'], 'P81', event('recovered'), lambda e: e.update(blocks=51)),
     (continuous, 'P82', answer('Ledger/Move', lambda c: is_paid(c) and c['got']['move'] is JUDGE.orders[c['ask']['id']]['move'] and withdrawal_of(c)['epoch'] >= JUDGE.since), lambda c: add(withdrawal_of(c), 'settled', 900)),
     (lambda: JUDGE.events['unsigned'], 'P83', event('agreed'), lambda e: e.update(JUDGE.events['unsigned'][0], event='agreed')),
