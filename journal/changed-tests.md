@@ -905,3 +905,8 @@ A second reader read these, and ran none. The verdicts on the first six rows are
 
 The second reader's own two edits had a third. `TestAFeeFromKestrelIsCountedOnce` has its first assertions again, on a chain where the refill is still under way.
 The golden deposits try again only on five messages that say the watcher is behind, and fail on any other. They no longer show that a watcher is prompt, which was never their subject.
+
+## The load's start and its steps, and two parts of the outside check
+
+[The load](what-the-kernel-did-to-the-load.md) now executes the steps that a scenario names, and sends the mix on time from its first second. A second reader found both as strict. A figure for the first minute does not compare with earlier ones.
+[The outside check's](the-whole-check-on-edition-5.md) scripted user and its theme `last_copies` no longer depend on luck. Each had a second reader, whose corrections are in.

@@ -627,3 +627,7 @@ All 40 fuzz targets ran for 2 minutes each, and found nothing. The slowest tried
 ## `upgraded` on cores of its own
 
 On seed 60113 this chain had failed twice on crowded cores, with late blocks (P42) and once with forecasts that were 30 blocks off at the median (P76). With edition 5 as the default and eight cores to itself, the same seed passed all 191 rules, and the judge caught all 53 planted errors. That points to the starved cores, but does not trace the failure of P76.
+
+## Whole runs on edition 5
+
+[Two](the-whole-check-on-edition-5.md) were made, on the seeds 20079 and 49927.

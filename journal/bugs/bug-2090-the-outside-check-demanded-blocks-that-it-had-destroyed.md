@@ -22,4 +22,4 @@ Sparing one of the two replicas would have left the runbook's steps untested. Gi
 **What is left.** Damage to a file counts for each of its 1,024 blocks.
 
 **Tests.** `TestOnlyBlocksWhoseEveryCopyWasDestroyedAreGivenUp` failed before. The new theme `last_copies` plays that volley on purpose, in every whole run. A planted error gives up a block that others still had.
-The theme's first run lost nothing, since a wiped replica fetched every block before it pruned. It now wipes such a replica again. In its second, replica 2 gave up blocks 1 to 120, the mending took 12.6 s, and every rule held.
+The theme's first run lost nothing, since a wiped replica fetched every block before it pruned. It was then made to wipe such a replica again, which [was not enough](../the-whole-check-on-edition-5.md). In its second run, replica 2 gave up blocks 1 to 120, the mending took 12.6 s, and every rule held.
