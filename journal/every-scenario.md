@@ -52,3 +52,24 @@ The three that had failed on crowded cores were played once more, on 14 cores ea
 `storm-steady` kept every promise and every other limit. Only four of its 602 gaps were over 2.3 s, and all lay within 11 s, from block 370 to 375.
 At the first, four replicas logged within 54 ms of each other that a sync of their log had not returned, and all four had their answer 0.6 s later. Two more such lines followed.
 So the one disk under all five stalled, while other work was writing gigabytes of build cache to it. Cores of its own are not enough: a timed drill needs a quiet disk too.
+
+## Under edition 5
+
+These were played once each on a 32-core Xeon, with their files unchanged. The long ones shared six cores, three or four at a time, so their leaders waited for a core for 5 to 20% of the run. That made none fail. The short ones had six cores to themselves, but for those of the last row, most of which shared them with `ambush`.
+
+| commit | cores | passed | failed |
+|---|---|---|---|
+| `ab1bbb85` | 12 of its own | sustained-holdout | |
+| `ab1bbb85` | shared | fast, flood-continuous, quiet | ambush and weekday, [which executed too few steps](what-the-kernel-did-to-the-load.md) |
+| `ab1bbb85` | own | agree-small, broken-seats-small, power-cut, power-cut-small, twins, twins-dispute, votes-small | at-once, [beside its slow seat](the-slowest-payouts.md) |
+| `995c15aa` | shared | agree, crash-continuous, lies | |
+| `995c15aa` | own | assets-small, sustained-small | |
+| `89bc653e` | shared | holdout, weekday, wiped | |
+| `89bc653e` | own | amend-holdout, at-once, guard-slows | |
+| `54fe1675` | shared | outvote | |
+| `54fe1675` | own; four for `broken-seats` | amend-history, broken-seats, cuts-in-turn, restarts-in-turn, swaps | |
+| `bfa26c25` | own | amend-fees, amend-kernel, amend-market, amend-scratch, demo-continuous, hoard, hostile-apps, illegal, market, medley, references, rekey, streamed, tagged, undercut | |
+| `bfa26c25` | shared | ambush, attrition, bisection, crush, demo, latecomers, ports-continuous, relay, roll, rotation, throng | ambush-control and control, as they must |
+
+The three that failed were played again only after their causes were mended. The rules last changed at `03e06a9f`, which is between the second commit and the third. `bfa26c25` has the last change to any code but tests.
+CI plays ambush-small, amend, applications, bisection-continuous, debts, outvote-small, ports, smoke and smoke-continuous, most of them by ticks.

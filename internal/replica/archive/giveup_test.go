@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // five are the archives of a ledger's replicas, which answer each other as real ones do.
@@ -83,4 +85,16 @@ func TestAnOperatorGivesUpABlockThatNoReplicaHasPruned(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The older snapshot is of no use without the blocks that follow it, and a restart replays from the newer.
+func TestLostBlocksAfterTheOlderSnapshotCanBeGivenUpAtOnce(t *testing.T) {
+	disk := newHistory().stored(t, historyBlocks/2)
+	must(t, disk.Remove(firstSegment))
+	a := open(t, disk)
+	a.Prune(segmentBlocks)
+	if kept := a.KeptFrom(); kept < segmentBlocks {
+		known.Bug(t, 4100).Errorf("it still wants the lost blocks from %d on", kept)
+	}
+	must(t, a.Close())
 }
