@@ -31,7 +31,7 @@ SECOND
 The new `last_copies` did destroy the last copies, and so found something. In `eighth` the five replicas took 59 s to be sound again, and the rule allows 45.
 
 Replica 2 had lost blocks 1 to 1,023. It was restarted with `keep_from = 1024` at height 1,386, as the runbook says, and went on asking for block 1,023 until height 1,495. Its next start replayed from 1,494, so it had just then taken a snapshot.
-The archive never lets go of the blocks that follow the older of its two snapshots, in case the newer one is damaged. Here those blocks were the lost ones, so it was keeping nothing. The older snapshot's height is inferred, and a test of the archive shows the same.
+The archive never lets go of the blocks that follow the older of its two snapshots, in case the newer one is damaged. Here those blocks were the lost ones, so it was keeping nothing. Snapshots of a quiet chain are about 256 blocks apart. The older one's height is inferred from that, and a test of the archive shows the same.
 The old theme lost only much older blocks, and never met this.
 
 Nothing more was lost, no answer was wrong, and blocks and payouts went on. But the operator follows the runbook and sees no effect for a while.

@@ -742,3 +742,4 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [4022](../timing-the-features.md#faults): a TypeScript payout sent no batch until it had signed them all.
 - [3900](../tests-that-failed-now-and-then.md#bug-3900-a-call-ended-without-its-result): `call` and `read` asked only once of a watcher that was behind.
 - [4060](../the-tests-that-ci-leaves-out.md#bug-4060-the-worst-attack-falls-a-block-short): the lab's worst attack falls a block short (open).
+- [4100](../the-whole-check-on-edition-5.md#bug-4100): giving up a recent block waits for the next snapshot (open).
