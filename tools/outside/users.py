@@ -590,7 +590,8 @@ class Users(Client):
         self.repeat('sending', 0.1, self.run_exchange, self.requests)
         self.repeat('sending', 0.5, self.pay_by_command, iter(range(2, 10**6)))
         self.repeat('sending', 0.5, self.pay_by_script, iter(range(2, 10**6)))
-        self.repeat('sending', 6, self.pay_by_script, iter(range(1001, 10**6)), (0, 0))  # A stopped try nearly always pays, so few of those above exit 0.
+        # A stopped try nearly always pays, so few of those exit 0. Of a multiple of 7, the picky guest would give a cent to someone whom the judge follows.
+        self.repeat('sending', 6, self.pay_by_script, (cents for cents in range(1001, 10**6) if cents % 7), (0, 0))
         self.repeat('sending', 2, self.pay_by_reference, iter(range(2, 10**6)))
         self.repeat('sending', 4, self.pay_through_links, iter(range(2, 10**6)))
         for name in 'box', 'named_box':
