@@ -55,7 +55,7 @@ So the one disk under all five stalled, while other work was writing gigabytes o
 
 ## Under edition 5
 
-These were played once each on a 32-core Xeon, with their files unchanged. The long ones shared six cores, three or four at a time, so their leaders waited for a core for 5 to 20% of the run. That made none fail. The short ones had six cores to themselves, but for those of the last row, most of which shared them with `ambush`.
+These were played once each on a 32-core Xeon, with their files unchanged. The long ones shared six cores, three or four at a time, so their leaders waited for a core for 5 to 20% of the run. That made none fail. The short ones had six cores to themselves, but for those of `bfa26c25`'s shared row, most of which ran beside `ambush`.
 
 | commit | cores | passed | failed |
 |---|---|---|---|
@@ -70,6 +70,11 @@ These were played once each on a 32-core Xeon, with their files unchanged. The l
 | `54fe1675` | own; four for `broken-seats` | amend-history, broken-seats, cuts-in-turn, restarts-in-turn, swaps | |
 | `bfa26c25` | own | amend-fees, amend-kernel, amend-market, amend-scratch, demo-continuous, hoard, hostile-apps, illegal, market, medley, references, rekey, streamed, tagged, undercut | |
 | `bfa26c25` | shared | ambush, attrition, bisection, crush, demo, latecomers, ports-continuous, relay, roll, rotation, throng | ambush-control and control, as they must |
+| `bfa26c25` | 6 to 12 of their own | assets, burst, chaos, crowd, gateways, leader-killed, leader-silent, rot, starved, stuffing-continuous | exodus-small and starved-three |
 
-The three that failed were played again only after their causes were mended. The rules last changed at `03e06a9f`, which is between the second commit and the third. `bfa26c25` has the last change to any code but tests.
+`exodus-small` saved with a p99 of 20.5 s on 8 cores, and not 5, [as it has before](bugs/bug-2583-a-small-exodus-was-saved-late.md). In `starved-three` the longest gap between ticks was 844 ms, under the floor of 900 that shows the fault to bite. Both kept every promise, and neither was changed or played again.
+The three that failed at `ab1bbb85` were played again only after their causes were mended. The rules last changed at `03e06a9f`, which is between the second commit and the third. `bfa26c25` has the last change to the program.
 CI plays ambush-small, amend, applications, bisection-continuous, debts, outvote-small, ports, smoke and smoke-continuous, most of them by ticks.
+
+**Not played, for lack of cores and time:** 29 of the 106. Five have the default chain or its like: exodus, guard, outvote-control, sustained and sustained-wipe, of which the last has never been played.
+The others are hourly: alone, bank-run, cold, crash, dawdle, day, flood, hang, jam, mob, overload, rush, siege, siege-at-last, stakes, storm, storm-steady, stuffing, stuffing-steady, swamp, sybils, upkeep, worst and worst-steady.

@@ -67,6 +67,8 @@ On a devnet with blocks of 2 s, four tries each, in milliseconds after the block
 
 So the usual case never waited for a poll, since the first query follows the receipt at once. The old command's 0.1 s was luck: it began at a block, and two polls take a block's time.
 
+With 12 cores for the nodes and 4 others for the wallets, and nothing else on them, one later run of 50,000 had a median of 0.10 s and a longest of 0.32 s to the socket. To the client's return those were 0.23 and 0.59 s. So the earlier miss was for lack of cores.
+
 ## What each change gained
 
 - **Closing late, and a small stack,** were measured together: the longest went from 0.50 to 0.31 s. A connection now lingers for 1 to 3 s after its last message. Copies of the forecast had made one frame 9 KB, and it is now 1 KB.

@@ -24,7 +24,12 @@ The new theme weakened a planted error, which now named a block outside the dama
 
 The product's code was the same. By mistake I started this run twice at once, and the second copy ran out of the kernel's 128 fanotify groups. I stopped both after a minute, before any verdict of a chain that had played, and began again.
 
-SECOND
+It took 34 minutes, with seven chains at once on 20 cores, and played 815 faults and 2.5 million calls. **It exited 1:** 25 of the 27 were as they must be, and two were not.
+
+`eighth` found a bug, which is below. `ninth` reported wrong balances, and that was my own mending. The picky guest gives one cent of any transfer of 1,000 or more that is a multiple of 7 to the last depositor. The script's new payments began at 1,001, from a key that the judge does not follow.
+A second reader added those three cents to the judge's books, and all 2,587 broken cases held. The script now skips multiples of 7. `ninth` then passed by itself, on the same seed.
+
+So on two new seeds no money was lost or misreported, and still no whole run on edition 5 has exited 0.
 
 ### Bug 4100
 

@@ -18,7 +18,7 @@ A scenario's own applications still get `steps_per_s` as fuel, since nobody know
 
 ## The first minute was always the slowest
 
-`sustained` had missed its p99 of 3 s, with 3.25 s in one minute, and I had suspected an upload of the state or the archive's compactions. The whole run of `sustained-holdout` ruled those out. Its first minute had 2.85 s, and each of the other 29 had 2.14 to 2.18 s.
+`sustained` had missed its p99 of 3 s, with 3.25 s in one minute, and I had suspected an upload of the state or the archive's compactions. The whole run of `sustained-holdout` pointed elsewhere. Its first minute had 2.85 s, and each of the other 29 had 2.14 to 2.18 s.
 
 The leader's log showed a first block with nothing but the deployment, and a second with 3.3 s of moves. The load had sent nothing until its application was deployed, though its clock was running. A move is timed from when it is due, so the ledger was charged for the load's own wait.
 
