@@ -50,13 +50,12 @@ func (g pastGateways) Do(request *http.Request) (*http.Response, error) {
 
 // lasting reports whether a response is a failure that sending the request again will not help. testdata/errors.json has the cases.
 func lasting(response *http.Response) bool {
-	const cancelled = 499
 	switch response.StatusCode {
 	case http.StatusOK: // A portal answers so too, with a page of its own.
 		return !strings.Contains(response.Header.Get("Content-Type"), "proto")
 	case http.StatusNotImplemented, http.StatusNetworkAuthenticationRequired:
 		return true
-	case http.StatusRequestTimeout, http.StatusTooEarly, http.StatusTooManyRequests, cancelled:
+	case http.StatusRequestTimeout, http.StatusTooEarly, http.StatusTooManyRequests, statusCancelled:
 		return false
 	}
 	return response.StatusCode < http.StatusInternalServerError

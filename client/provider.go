@@ -23,7 +23,7 @@ type Provider struct {
 // It connects only when it is first used.
 func DialProvider(addr string, options ...Option) *Provider {
 	l := newLink(options)
-	return &Provider{Redacted(addr), l.http, api.NewProviderClient(naming{l.http, l.chain}, l.url(addr), fromStranger(maxProviderAnswer))}
+	return &Provider{Redacted(addr), l.http, api.NewProviderClient(naming{unanswered{l.http}, l.chain}, l.url(addr), fromStranger(maxProviderAnswer))}
 }
 
 // Close releases the connections that are not in use.

@@ -1,6 +1,6 @@
 // Gathering all that the ledger and some watchers say is wrong with a chain, as client/alarms.go does.
 
-import { dial, naming, type CallOptions } from './failover.js';
+import { dial, naming, withoutPassword, type CallOptions } from './failover.js';
 import { Watcher } from './gen/watcher_pb.js';
 
 /** How long a watcher has to say whether it has an alarm. */
@@ -58,7 +58,7 @@ export async function gatherAlarms(
     unknown: false,
   };
   answers.forEach((answer, i) => {
-    const add = (list: Alarm[], text: string) => list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
+    const add = (list: Alarm[], text: string) => list.push({ source: withoutPassword(sources[i]!), text: text.slice(0, MAX_TEXT) });
     if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
     const alarm = answer.value.alarm || (asset && answer.value.assetAlarms[asset.number]);
     const { vouches, vouchesForKept, doubt, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;

@@ -7,10 +7,10 @@ import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import { checkKeys, checkRequest } from './arguments.js';
 import { plainKind } from './asset.js';
 import type { Client, Saved, SendOptions } from './client.js';
-import { pause, type CallOptions } from './failover.js';
+import { pause, Pruned, Restored, type CallOptions } from './failover.js';
 import { agreedVerdict, DISAGREE, NoVerdict } from './feed.js';
 import { followPages, type FollowOptions } from './follow.js';
-import type { Constants, FeedResponse, VerdictResponse } from './schema.js';
+import type { Constants, FeedResponse, Move as SavedMove, VerdictResponse } from './schema.js';
 import { CallReportSchema, Watcher, type CallReport, type ReadResponse, type TryResponse } from './gen/watcher_pb.js';
 import { explainUndone } from './history.js';
 import { roomPrice } from './kernel.js';
@@ -98,10 +98,19 @@ export class Applications {
     return { ...saved, ...(await this.outcome(saved.id, { signal: options.signal })) };
   }
 
-  /** Waits until every watcher has executed a saved call. It throws unless they all tell the same. */
+  /** Waits until every watcher has executed a saved call. Unless they all tell the same, it throws a NoVerdict that has the id. */
   async outcome(id: string, { signal }: CallOptions = {}): Promise<Outcome> {
-    const { move } = await this.client.ledger.move({ id }, { signal });
+    const unknown = (cause: unknown) => {
+      if (cause instanceof Restored || cause instanceof Pruned) throw cause;
+      const why = `what the call ${id} did is not known: ${ConnectError.from(cause).rawMessage}`;
+      throw Object.assign(new NoVerdict(why, { cause }), { id });
+    };
+    const { move } = await this.client.ledger.move({ id }, { signal }).catch(unknown);
     if (plainKind(move?.kind) !== 'call' || !move?.app) throw new Error(`no block holds a call to an application with the id ${id}`);
+    return this.#outcomeOf(move, signal).catch(unknown);
+  }
+
+  async #outcomeOf(move: SavedMove, signal?: AbortSignal): Promise<Outcome> {
     const ask = async (watcher: Rpc<typeof Watcher>) => {
       for (; ; await pause(ASK_AGAIN_MS, signal)) {
         const answer = await watcher.result(move.message!, { signal, timeoutMs: PATIENCE_MS }).catch((error) => {

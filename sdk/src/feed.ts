@@ -19,9 +19,11 @@ import {
 /** How many verdicts are asked for at once. */
 const AT_ONCE = 16;
 
-/** The client's watchers will give no verdict, however often they are asked: it has none, or they disagree. */
+/** The client's watchers will give no verdict, however often they are asked: it has none, or they disagree. Or the wait for one was ended. */
 export class NoVerdict extends Error {
   override readonly name = 'NoVerdict';
+  /** From `apps.call` and `apps.outcome`: the id of the call, which is saved. */
+  id?: string;
 }
 
 /** Names a saved move in one history. After a restore, its id, its height, and its message's epoch and number can each be used again. */

@@ -102,12 +102,14 @@ func (w *Wallet) verdictOf(ctx context.Context, m *api.Move) verdict {
 
 // askVerdict waits a little for watchers that are down or behind. While none has answered and the first is only behind, it waits for the whole timeout.
 func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) verdict {
-	for began := time.Now(); ; {
-		v, patience := w.askEveryWatcher(ctx, message), min(w.Timeout, verdictPatience)
+	// One that was behind and then restarts is given as long as any that is down.
+	for began, hoped := time.Now(), time.Now(); ; {
+		v := w.askEveryWatcher(ctx, message)
 		if v.unheard && connect.IsWireError(v.unknown) {
-			patience = w.Timeout
+			hoped = time.Now()
 		}
-		if connect.CodeOf(v.unknown) != connect.CodeUnavailable || time.Since(began) > patience || !wait.For(ctx, askAgainAfter) {
+		tired := time.Since(hoped) > verdictPatience || time.Since(began) > w.Timeout
+		if connect.CodeOf(v.unknown) != connect.CodeUnavailable || tired || !wait.For(ctx, askAgainAfter) {
 			return v
 		}
 	}
