@@ -52,6 +52,13 @@ func (k Kind) MaxSize() int {
 // MaxUserMoveSize is the length of the longest move that takes one slot of the users' lane, which is a quoted withdrawal of another asset.
 const MaxUserMoveSize = 1 + 32 + 32 + 8 + 4 + quoteSize*MaxQuotes
 
+// These are the lengths in a block of the longest entries that take one slot of the users' lane. Both are withdrawals of another
+// asset, with a reference, a tag and a limit on the price of an account. A sale has its quotes too.
+const (
+	MaxSaleSize   = minEntrySize - minMoveSize + MaxUserMoveSize + 1 + len(ReferenceHash{}) + 4 + MaxTag + 8
+	MaxUnsoldSize = MaxSaleSize - quoteSize*MaxQuotes
+)
+
 // Fits reports whether m is within the size limit for its kind.
 func Fits(m Move) bool { return Size(m) <= m.Kind().MaxSize() }
 

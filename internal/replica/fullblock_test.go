@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// FitsLog counts each move as a plain withdrawal. A move with a reference is longer, so beside a full lane and
-// the most quotes a block could outgrow the log. Here further slots stand in for the lane and the quotes.
+// Beside a full lane and the most quotes, a block's slots hold more bytes of long moves than the log takes.
+// Here further slots stand in for the lane and the quotes.
 func TestABlockOfTheLongestMovesFitsTheLog(t *testing.T) {
 	c := testConstants()
 	c.LaneBytes, c.BlockMoves = 1<<20, 145_000

@@ -99,10 +99,6 @@ func (in *Service) Run(ctx context.Context) error {
 		}()
 		err := in.runTerm(during, view)
 		in.route.Set(route{})
-		if errors.Is(err, consensus.ErrTooLarge) {
-			cancel()
-			return err
-		}
 		in.Log.Debug("the way to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
 		wait.For(during, retryPause) // unless the view has changed
 		cancel()

@@ -78,7 +78,7 @@ func (l *Leader) lastBlock() (b hearing.Block) {
 	return b
 }
 
-// place puts the seats' moves into a block, and reports whether it has refused one that is due.
+// place puts the seats' moves into a block, and keeps room for their votes and pages. It reports whether it has refused a move that is due.
 // An honest move may have been dropped as a copy of that one, so no tick is risked. The caller holds the ledger's lock.
 func (l *Leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 	rules := l.Applied.Ledger
@@ -106,6 +106,7 @@ func (l *Leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 	if !lane.Tick || refused {
 		d.WithholdTick()
 	}
+	l.pool.SetAside(endingOf(rules, lane))
 	return refused
 }
 

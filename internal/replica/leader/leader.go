@@ -3,6 +3,7 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -60,6 +61,7 @@ type Leader struct {
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
 
+	propose func(ctx context.Context, term uint64, data []byte) error // It is the Member's, but in tests.
 }
 
 // ticket tells the leader which move of which envelope the pool has answered.
@@ -70,7 +72,7 @@ type ticket struct {
 
 // New makes the leader of a term. The replica has applied every earlier block.
 func New(cfg Config, term uint64) *Leader {
-	l := &Leader{Config: cfg, term: term, Arrivals: make(chan *Pending, MostArrivals), pool: pool.New[ticket]()}
+	l := &Leader{Config: cfg, term: term, Arrivals: make(chan *Pending, MostArrivals), pool: pool.New[ticket](), propose: cfg.Member.Propose}
 	head, _ := l.Applied.Head.Get()
 	l.pool.Inherit(head.Rates)
 	return l
@@ -124,8 +126,24 @@ func (l *Leader) tidy() <-chan struct{} {
 	return ready
 }
 
-// commitBlock returns once the block is applied. Its answers leave meanwhile, as soon as a majority has it on disk.
+// commitBlock returns once a block is applied. The budget of bytes keeps every block within an entry of the log. Should the log
+// refuse one even so, the leader builds a smaller one, since its successor would be sent the same moves.
 func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft), offer func(*chain.Block) *chain.Block) error {
+	for {
+		size, err := l.tryBlock(ctx, start, placeLane, offer)
+		if !errors.Is(err, consensus.ErrTooLarge) {
+			return err
+		}
+		l.Log.Error("the log refuses a block as too long, so this leader's blocks will be shorter", "bytes", size)
+		if !l.pool.Shrink(size) {
+			return err
+		}
+		offer = func(b *chain.Block) *chain.Block { return b } // The seats take one offer for each block.
+	}
+}
+
+// tryBlock builds a block, and proposes it in so many bytes. Its answers leave as soon as a majority has it on disk.
+func (l *Leader) tryBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft), offer func(*chain.Block) *chain.Block) (int, error) {
 	blockTime := start
 	if l.Applied.HasKernel() {
 		blockTime = l.Now(ctx)
@@ -154,8 +172,11 @@ func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answering.Go(func() { l.deliver(ctx, b.Height, answers) })
-	if err := l.Member.Propose(ctx, l.term, data); err != nil {
-		return err
+	if err := l.propose(ctx, l.term, data); err != nil {
+		if errors.Is(err, consensus.ErrTooLarge) {
+			l.takeBack(answers)
+		}
+		return len(data), err
 	}
 	l.Metrics.CommitSeconds.Observe(time.Since(offered).Seconds())
 	l.Metrics.PoolMoves.Set(float64(l.pool.Len()))
@@ -163,7 +184,7 @@ func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	l.Applied.Look(func(rules *ledger.Ledger) { closed, paid = rules.OpenEpoch()-1, rules.PaidEpoch() })
 	l.Log.Debug("committed", "height", b.Height, "closed", closed, "paid", paid, "moves", len(b.Entries), "answered", len(answers),
 		"bytes", len(data), "build", built.Sub(start), "offer", offered.Sub(built), "commit", time.Since(offered))
-	return nil
+	return len(data), nil
 }
 
 // deliver gives out a block's answers, if the block is committed by the time that ctx ends.

@@ -7,13 +7,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
-
-// maxBlockBytes keeps a block's entries within an entry of the log, with room for the header and for an agreement, which comes last.
-// Only a chain with nearly the most slots that a replica takes can reach it, and only with long moves.
-const maxBlockBytes = consensus.MaxEntry - 1<<10 - chain.MaxSeats*(4+len(chain.Signature{}))
 
 // fill gives the rest of a block to users, and returns the answers for every
 // move that has left the lane since the last block.
@@ -28,7 +23,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft, turnAway func(*led
 	u.answers = slices.Grow(u.answers, likely)
 	f := filling[T]{
 		lane: u, ledger: l, draft: d, height: l.Height() + 1, turnAway: turnAway, failed: map[chain.Account]bool{},
-		steps: mostCallSteps(l), common: commonSteps(l.Constants()), bytes: maxBlockBytes - d.Size(), withheld: slotsWithheld(l),
+		steps: mostCallSteps(l), common: commonSteps(l.Constants()), withheld: slotsWithheld(l),
 	}
 	f.serveAll()
 
@@ -51,7 +46,6 @@ type filling[T any] struct {
 
 	steps    uint64 // Its calls may have this many more.
 	common   uint64 // See commonSteps.
-	bytes    int    // Its entries may take this many more.
 	withheld int    // So many of its slots stay empty; see disputed.go.
 
 	queues [queueCount]progress[T]
@@ -192,13 +186,13 @@ func (f *filling[T]) try(m *userMove[T]) bool {
 		f.queues[m.queue].stopped = true
 		return false
 	}
-	reason, size := chain.Busy, m.Size()
-	if m.steps <= f.steps && size <= f.bytes && m.needsCommonSteps() <= f.commonStepsLeft() {
+	reason := chain.Busy
+	if m.steps <= f.steps && m.needsCommonSteps() <= f.commonStepsLeft() {
 		reason = f.draft.TryPrepared(&m.Prepared)
 	}
 	switch reason {
 	case chain.OK:
-		f.take(m, size)
+		f.take(m)
 	case chain.Busy:
 		f.postpone(m)
 	default:
@@ -240,9 +234,9 @@ func (f *filling[T]) refusal(m *userMove[T]) chain.Reason {
 }
 
 // take accounts for a move that is in the block.
-func (f *filling[T]) take(m *userMove[T], size int) {
+func (f *filling[T]) take(m *userMove[T]) {
 	u, at := f.lane, &f.queues[m.queue]
-	f.steps, f.bytes, at.taken = f.steps-m.steps, f.bytes-size, append(at.taken, m.bid())
+	f.steps, at.taken = f.steps-m.steps, append(at.taken, m.bid())
 	if f.saving {
 		u.spare -= m.steps
 	}

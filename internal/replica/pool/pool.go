@@ -23,6 +23,9 @@ type Pool[T any] struct {
 	users    *userLane[T]
 	held     uint64 // the epoch whose end state the next block is to record
 	added    int    // how many users' moves it has been offered since the last block
+
+	ending       Ending // See SetAside.
+	mostForUsers int    // in bytes; see Shrink
 }
 
 // Answer is the receipt for a move that has left the pool, without its id.
@@ -32,7 +35,7 @@ type Answer[T any] struct {
 }
 
 // New returns an empty pool.
-func New[T any]() *Pool[T] { return &Pool[T]{users: newUserLane[T]()} }
+func New[T any]() *Pool[T] { return &Pool[T]{users: newUserLane[T](), mostForUsers: MaxBlockBytes} }
 
 // How many copies of one move may wait for its answer. A user's move has one
 // sender, but everyone who holds the confirmed state may send the same page at once.
@@ -109,11 +112,14 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 func (p *Pool[T]) Draft(l *ledger.Ledger, timeMillis int64, seats func(*ledger.Draft)) (ledger.Ended, []Answer[T]) {
 	p.added = 0
 	d := l.Draft(timeMillis)
+	d.LimitBytes(MaxBlockBytes)
 	d.Record(p.held)
 	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
 	answers = append(answers, p.amending.fill(d, l.Height()+1)...)
+	d.SetAside(p.spaceAside(d))
 	answers = append(answers, p.users.fill(l, d, p.turnAway)...)
+	d.SetAside(ledger.Space{})
 	if p.last != nil {
 		p.last(d)
 	}

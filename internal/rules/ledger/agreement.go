@@ -16,11 +16,16 @@ import (
 // Lead adds one of the leader's own entries to the block, or says why not. Try takes none of them, so nobody can send one.
 func (d *Draft) Lead(m chain.Move) chain.Reason {
 	apply, reason := checkLeaders(d.l, d.used, m)
-	if reason == chain.OK {
-		apply(d)
-		d.entries = append(d.entries, chain.Entry{Move: m})
+	if reason != chain.OK {
+		return reason
 	}
-	return reason
+	e := chain.Entry{Move: m}
+	if !d.payBytes(&e) {
+		return chain.Busy
+	}
+	apply(d)
+	d.entries = append(d.entries, e)
+	return chain.OK
 }
 
 func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {

@@ -19,6 +19,7 @@ type Draft struct {
 	outcome chain.Outcome
 
 	used      usage
+	budget    budget
 	recorded  uint64 // for the header
 	noTick    bool   // See WithholdTick.
 	unpaid    bool   // A closed epoch was unpaid when the block began.
@@ -44,22 +45,11 @@ func (l *Ledger) Draft(timeMillis int64) *Draft {
 // Time is the block's, in Unix milliseconds.
 func (d *Draft) Time() int64 { return d.time }
 
-// Room is how many more moves the block can hold.
-func (d *Draft) Room() int { return int(d.l.constants.BlockMoves - d.used.moves) }
-
 // Grow sets memory aside for so many more moves.
 func (d *Draft) Grow(moves int) {
 	const undosOfAWithdrawal = 2
 	d.entries, d.undo = slices.Grow(d.entries, moves), slices.Grow(d.undo, undosOfAWithdrawal*moves)
 	d.outcome.Messages, d.outcome.Charges = slices.Grow(d.outcome.Messages, moves), slices.Grow(d.outcome.Charges, moves)
-}
-
-// Size is how many bytes the block's entries take so far.
-func (d *Draft) Size() (bytes int) {
-	for _, e := range d.entries {
-		bytes += e.Size()
-	}
-	return bytes
 }
 
 // LaneFull reports whether the block has room for no more game moves.
@@ -75,6 +65,9 @@ func (d *Draft) TryPrepared(e *Prepared) chain.Reason {
 	apply, reason := check(&d.view, d.used, e.Entry, e.id)
 	if reason != chain.OK {
 		return reason
+	}
+	if !d.payBytes(&e.Entry) {
+		return chain.Busy
 	}
 	apply(d)
 	d.entries = append(d.entries, e.Entry)
