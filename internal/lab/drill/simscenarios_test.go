@@ -17,7 +17,7 @@ import (
 // These scenarios limit waits in seconds, which only a simulated clock keeps on a busy machine.
 func TestScenariosOnASimulatedCluster(t *testing.T) {
 	needs.Time(t)
-	for _, name := range []string{"agree-small", "broken-seats-small", "sustained-small", "assets-small"} {
+	for _, name := range []string{"agree-small", "broken-seats-small", "dead-seats-small", "sustained-small", "assets-small"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			text, err := os.ReadFile(filepath.Join("../../../scenarios", name+".toml"))

@@ -116,8 +116,8 @@ func (l *Ledger) settle(d *ledger.Draft) {
 			_ = d.Lead(chain.Tally{Vote: signed.Vote, Signers: []chain.Signer{signer}}) // The rules refuse any that adds nothing.
 		}
 	}
-	for m, due := l.rules.Settlement(); due && d.Lead(m) == chain.OK; {
-		m, due = l.rules.Settlement()
+	for m, due := l.rules.AwaitedSettlement(); due && d.Lead(m) == chain.OK; {
+		m, due = l.rules.AwaitedSettlement()
 	}
 }
 

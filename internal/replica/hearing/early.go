@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// Once the leader holds every elector's vote for one end, its next block will settle that epoch. It then asks a few
+// Once the leader holds every awaited seat's vote for one end, its next block will settle that epoch. It then asks a few
 // of its own seats for the epoch's pages, so that the same block pays them.
 //
 // Nothing is promised of these early pages. They are not flooded or reported, and no clock waits for them,
@@ -35,7 +35,7 @@ type earlyPages struct {
 	asked       int // So many seats have been given a share.
 }
 
-// agreedEnd returns the end of the oldest pending epoch, if the call and the pool show that every elector has voted for it.
+// agreedEnd returns the end of the oldest pending epoch, if the call and the pool show that every awaited seat has voted for it.
 func (h *Hearer) agreedEnd() (end chain.StateRoot, agreed bool) {
 	votes, pooled := h.call.Votes, map[chain.Key]chain.StateRoot{}
 	for _, m := range h.pool.moves {
@@ -50,7 +50,7 @@ func (h *Hearer) agreedEnd() (end chain.StateRoot, agreed bool) {
 		if !fresh {
 			own = voter.NextEnd
 		}
-		if !voter.Elector {
+		if !voter.Awaited {
 			continue
 		}
 		if own == (chain.StateRoot{}) || agreed && own != end {

@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// The leader offers a block's epoch to the electors before it commits the block, and appends their votes if all come in time.
-// It sends the offer on its own lines. If some elector has none that is free, the other replicas pass the offer to that one, and its vote back.
+// The leader offers a block's epoch to the awaited seats before it commits the block, and appends their votes if all come in time.
+// It sends the offer on its own lines. If some awaited seat has none that is free, the other replicas pass the offer to that one, and its vote back.
 //
 // Nothing is promised of an offer. No round waits for it, and no turn, slot or bucket depends on a reply.
 // A seat that does not reply votes on the committed epoch, as if there had been no offer. A reply that is too late for the appendix goes in the next block.
@@ -39,11 +39,11 @@ const (
 type Offer struct {
 	seatwire.Offer               // Its Pages are all of the epoch's.
 	Inputs         chain.Hash    // See chain.InputsDigest.
-	Electors       []chain.Key   // These are their owners.
+	Awaited        []chain.Key   // These are their owners.
 	Patience       time.Duration // The votes are of use for so long.
 }
 
-// Acceptance is every elector's vote on an offer, with the pages that came with those.
+// Acceptance is every awaited seat's vote on an offer, with the pages that came with those.
 type Acceptance struct {
 	Vote       chain.Vote
 	Signatures map[chain.Key]chain.Signature // by owner
@@ -83,7 +83,7 @@ func (l *lead) addOfferedVotes(lane *Lane) {
 	}
 }
 
-// laggards lists the electors that have not voted in time for the end that most have.
+// laggards lists the awaited seats that have not voted in time for the end that most have.
 func (o *offering) laggards() []chain.Key {
 	var most map[chain.Key]chain.Signature
 	for _, a := range o.ends {
@@ -91,7 +91,7 @@ func (o *offering) laggards() []chain.Key {
 			most = a.Signatures
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(o.Electors), func(owner chain.Key) bool {
+	return slices.DeleteFunc(slices.Clone(o.Awaited), func(owner chain.Key) bool {
 		_, voted := most[owner]
 		return voted
 	})
@@ -104,20 +104,20 @@ type owedReply struct {
 	offer *seatwire.Offer // It is nil once that has been sent.
 }
 
-// MakeOffer hands an offer to the lines of the electors. It returns a relay for those that have none, and reports whether the leader should wait.
+// MakeOffer hands an offer to the lines of the awaited seats. It returns a relay for those that have none, and reports whether the leader should wait.
 func (h *Hearer) MakeOffer(o Offer, seats []*Seat) (_ Relay, wait bool) {
 	l := h.lead
 	if l.offering != nil && l.offering.accepted == nil {
 		if l.misses++; l.misses%missesPerWarning == mostMisses {
 			late := l.offering.laggards()
-			h.Log.Warn("some electors do not vote on offers in time, so each withdrawal takes a block more", "electors", len(late), "owners", late[:min(len(late), mostNamed)])
+			h.Log.Warn("some awaited seats do not vote on offers in time, so each withdrawal takes a block more", "seats", len(late), "owners", late[:min(len(late), mostNamed)])
 		}
 	}
 	l.offering = nil
 	var direct []*Seat
 	relay, copies := Relay{Offer: o.Offer}, 0
 	for _, s := range seats {
-		if !slices.Contains(o.Electors, s.Owner) {
+		if !slices.Contains(o.Awaited, s.Owner) {
 			continue
 		}
 		if lines := s.freeLines(); len(lines) > 0 {
@@ -232,20 +232,20 @@ func (h *Hearer) takeOfferedVote(owner chain.Key, m chain.Tally) {
 		return
 	}
 	o := h.lead.offering
-	if m.Vote.Start != o.Start || m.Vote.Epochs[0].Inputs != o.Inputs || !slices.Contains(o.Electors, owner) {
+	if m.Vote.Start != o.Start || m.Vote.Epochs[0].Inputs != o.Inputs || !slices.Contains(o.Awaited, owner) {
 		return
 	}
 	o.untallied[owner] = m
 	if h.Log.Debug("holds a vote on an offer", "seat", owner, "epoch", o.Epoch); h.now > o.until {
 		return
 	}
-	if a.Signatures[owner] = m.Signers[0].Signature; len(a.Signatures) == len(o.Electors) {
+	if a.Signatures[owner] = m.Signers[0].Signature; len(a.Signatures) == len(o.Awaited) {
 		slices.SortFunc(a.Pages, func(p, q chain.PayPage) int { return int(p.Number) - int(q.Number) })
 		o.accepted, h.lead.misses = a, 0
 	}
 }
 
-// Accepted returns the votes on the leader's last offer, or nil unless every elector's has come in time. They never change again.
+// Accepted returns the votes on the leader's last offer, or nil unless every awaited seat's has come in time. They never change again.
 func (h *Hearer) Accepted() *Acceptance {
 	if h.lead == nil || h.lead.offering == nil {
 		return nil

@@ -13,12 +13,12 @@ import (
 // trueEnd is a state whose first page is blank.
 var trueEnd = trace.SealWithPage(0, new(chain.Page), &(&chain.PayPage{}).Path)
 
-// votingList has two pending epochs, and no votes. The honest seat is the only elector.
+// votingList has two pending epochs, and no votes. The honest seat is the only awaited one.
 func votingList() *worklist.List {
 	list := pipeline(0, 0)
 	list.Endorse, list.Seats[0].Playing = chain.Endorsement{}, chain.KeyOf(playing)
 	list.Votes = &worklist.Votes{State: inputs.Start, Pending: []chain.Hash{{1}, {2}}, Voters: make([]worklist.Voter, len(list.Seats))}
-	list.Votes.Voters[0].Elector = true
+	list.Votes.Voters[0].Awaited = true
 	return list
 }
 
@@ -139,14 +139,14 @@ func TestNothingIsSettledUntilAMajorityHasReportedInTheTerm(t *testing.T) {
 
 func TestTheLeaderAsksForPagesOnceEveryElectorHasVotedAndKeepsOnlyRightOnes(t *testing.T) {
 	list := votingList()
-	list.Votes.NextPages, list.Votes.Voters[1].Elector = []uint32{0, 1}, true
+	list.Votes.NextPages, list.Votes.Voters[1].Awaited = []uint32{0, 1}, true
 	b := leading(t, list)
 	l := b.connectSigned(votingFor(2))
 	if asked := b.ask(l); len(asked) > 0 {
 		t.Fatalf("before the other elector has voted, it asks %v", asked)
 	}
 	voted := votingList()
-	voted.Votes.NextPages, voted.Votes.Voters[1] = []uint32{0, 1}, worklist.Voter{Reach: 1, Elector: true, NextEnd: trueEnd}
+	voted.Votes.NextPages, voted.Votes.Voters[1] = []uint32{0, 1}, worklist.Voter{Reach: 1, Awaited: true, NextEnd: trueEnd}
 	b.block(voted)
 	b.closeRound()
 	if asked := b.ask(l); len(asked) != 2 || !l.seat.turn.finished() {

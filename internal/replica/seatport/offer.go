@@ -11,7 +11,7 @@ import (
 // offerSweeps is how many times as often the loop sweeps while the leader waits for the votes on an offer.
 const offerSweeps = 4
 
-// Offer comes between Cut and the commit. It returns every elector's vote, or nil once there is no more use in waiting for those.
+// Offer comes between Cut and the commit. It returns every awaited seat's vote, or nil once there is no more use in waiting for those.
 func (t Leadership) Offer(ctx context.Context, o hearing.Offer) *hearing.Acceptance {
 	ctx, cancel := context.WithTimeout(ctx, o.Patience)
 	defer cancel()

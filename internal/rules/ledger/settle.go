@@ -6,8 +6,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// An epoch is settled once every elector has voted for one end. The honest seat is an elector, since its bucket
-// outlasts its budgets, and it signs only what it has executed.
+// An epoch may be settled once every elector has voted for one end. A prompt honest seat is an elector, since its bucket
+// outlasts its budgets, and it signs only what it has executed. The leader waits for slow seats too; see awaited.go.
 //
 // A settlement confirms an end, and never a claim, because a false history can have the true end. It never
 // overrules a claim either, and so burns no bond. Only pages and more settlements may follow it in its block,
