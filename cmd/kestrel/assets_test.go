@@ -50,7 +50,7 @@ func TestEachCommandMovesAndShowsAnotherAsset(t *testing.T) {
 	term.run("kestrel status --mine --asset ETH", "0.00000123 ETH  paid")
 	term.run("kestrel status --mine", "has sent no withdrawals")
 	term.run("kestrel balance "+ann, "Ledger   $0.00", "12.50 EUR on the ledger, and 20.00 EUR in Kestrel", "0 JPY on the ledger, and 1,500 JPY in Kestrel")
-	term.run("kestrel balance "+ann+" --asset EUR --json | jq -c '[.ledger, .kestrel, .asset.symbol, .ledger_units, .unconfirmed_units]'", `[null,null,"EUR",1250,2000]`)
+	term.run("kestrel balance "+ann+" --asset EUR --json | jq -c '[.ledger, .kestrel, .asset.symbol, .ledger_units, .unconfirmed_units]'", `[null,null,"EUR","1250","2000"]`)
 
 	term.run("kestrel feed "+ann+" --asset EUR", "payment    +12.50 EUR [ledger +12.50 EUR]", "deposit    +20.00 EUR")
 	term.run("kestrel feed "+ann+" --asset JPY --csv | cut -d, -f3,7-12,15,17-", "kind,amount,received,", "transfer,,,,,,accepted,order-7,JPY,1500,1500,0,0,0")
@@ -132,7 +132,7 @@ func TestAPayoutNeverPaysOneCurrencyAsAnother(t *testing.T) {
 	term.fail("kestrel payout rows.csv --asset EUR --max-account-fee 1.50", "a recipient needs up to $2.00")
 	term.run("kestrel payout rows.csv --asset EUR --max-account-fee 2 --wait", "It opens 3 accounts", "paid     2 rows, 13.50 EUR")
 	term.run("cut -d, -f2,4,5,10- rows.results.csv", "reference,amount,result,asset,asset_amount\na,,paid,EUR,10.50\nb,,paid,EUR,3.00")
-	term.run("kestrel payout rows.csv --asset EUR --json | jq -c '[.amount, .asset.symbol, .units, .result]'", `[0,"EUR",1050,"paid"]`)
+	term.run("kestrel payout rows.csv --asset EUR --json | jq -c '[.amount, .asset.symbol, .units, .result]'", `[0,"EUR","1050","paid"]`)
 	term.fail("kestrel payout rows.csv --out other.csv --orders-dir elsewhere", "its reference is that of another move, a withdrawal of 10.50 EUR")
 	term.run("kestrel balance "+ann, "Ledger   $1.00", "10.50 EUR on the ledger")
 	term.run("kestrel balance "+bob, "Ledger   $0.00", "3.00 EUR on the ledger")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,12 +54,12 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	if c.Out == "" {
 		c.Out = strings.TrimSuffix(c.File, filepath.Ext(c.File)) + ".results.csv"
 	}
-	out, err := openReport(c.Out, c.File, c.Key, c.CA)
+	out, err := c.openReport()
 	if err != nil {
 		return fmt.Errorf("nothing was sent, since the results cannot be written; name another file with --out: %w", err)
 	}
-	defer out.close()
-	if out.file == os.Stdout {
+	defer out.Close()
+	if out.IsStdout() {
 		w.Notes = os.Stderr
 	}
 
@@ -69,18 +68,14 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 			fmt.Fprintln(w.Notes, describeUnended(row, w.Asset))
 		}
 	}
-	results, failure := w.Payout(ctx, rows, out.earlier, c.Wait)
-	failure = errors.Join(failure, w.PrintPayout(results))
-	report := wallet.Report(results)
-	if report == nil {
-		fmt.Fprintf(w.Notes, "The earlier results in %s are left as they were.\n", c.Out)
-		return failure
+	return w.Payout(ctx, rows, out, c.Wait)
+}
+
+func (c *payoutCmd) openReport() (*wallet.ReportFile, error) {
+	if err := refuseOverwrite(c.Out, c.File, c.Key, c.CA); err != nil {
+		return nil, err
 	}
-	if err := out.write(report); err != nil {
-		return errors.Join(failure, fmt.Errorf("writing the results, which another run can do: %w", err))
-	}
-	fmt.Fprintf(w.Notes, "Each row's result is in %s.\n", c.Out)
-	return failure
+	return wallet.OpenReport(c.Out)
 }
 
 // describeUnended shows how a last row was read that may have been cut short.

@@ -59,7 +59,7 @@ func TestAPayoutIsCheckedWholeBeforeAnythingIsSent(t *testing.T) {
 	// The ledger has no row "old", and this key's directory says that it was sent longer ago than the ledger remembers.
 	term.run("echo old," + shop + ",1 >old.csv")
 	hash := chain.HashReference(chain.KeyOf(term.secret(setup.TreasuryKey)), "old")
-	term.run(`logs=$(echo treasury.key.orders/payouts-*); printf '` + hexEscapes(hash[:]) + `' >$logs/0-test`)
+	term.run(`logs=treasury.key.orders/payouts-$(cat treasury.key.orders/chain); mkdir $logs; printf '` + hexEscapes(hash[:]) + `' >$logs/0-test`)
 	forgetful := term.link("/Status", forgetsAfter(t, 1))
 	term.fail("kestrel payout old.csv --replicas "+forgetful, "row 1: it was sent at block 0")
 }

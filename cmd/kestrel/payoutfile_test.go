@@ -2,30 +2,10 @@ package main
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
-
-// So they keep their owner, their ACL and their links (bugs 2680, 2732 and 2822).
-func TestNewResultsAreTheSameFileAsTheEarlierOnes(t *testing.T) {
-	file, link := filepath.Join(t.TempDir(), "file"), filepath.Join(t.TempDir(), "link")
-	must(t, os.WriteFile(file, []byte("earlier and longer"), 0o640))
-	must(t, os.Symlink(file, link))
-	before, err := os.Stat(file)
-	must(t, err)
-	out, err := openReport(link)
-	must(t, err)
-	defer out.close()
-	must(t, out.write([]byte("later")))
-	after, err := os.Stat(file)
-	must(t, err)
-	if text, _ := os.ReadFile(file); string(text) != "later" || !os.SameFile(before, after) || after.Mode() != before.Mode() {
-		t.Errorf("it holds %q, and has the mode %v", text, after.Mode())
-	}
-}
 
 func TestTheNextRunMendsResultsThatWereTornThoughTheLedgerIsDown(t *testing.T) { // bugs 2542 and 2823
 	term := startChain(t)

@@ -2,25 +2,31 @@ package sheet
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // Reread reads a file that Write has made, and that a spreadsheet may have saved since. It gives each row's cells in the order of
-// the names, or no rows if no header has them all. It passes over a row that is malformed, or that was cut before its last cell.
-func Reread(file []byte, names ...string) (rows [][]string) {
+// the names. The header must have the needed ones. The rest of the text is unread: a row that is malformed,
+// one that was cut before its last cell, and whatever has no header above it.
+func Reread(file []byte, names []string, needed ...string) (rows [][]string, unread string) {
 	text := decode(file)
 	for _, separator := range separators {
 		records := split(text, separator)
 		at := slices.IndexFunc(records, func(r record) bool {
-			return !slices.ContainsFunc(names, func(name string) bool { return column(r.cells, name) < 0 })
+			return !slices.ContainsFunc(needed, func(name string) bool { return column(r.cells, name) < 0 })
 		})
 		if at < 0 {
 			continue
 		}
-		header := records[at].cells
-		for _, r := range records[at+1:] {
+		header, lines := records[at].cells, strings.SplitAfter(text, "\n")
+		passed := slices.Clone(lines[:records[at].line-1])
+		records = append(records, record{line: len(lines) + 1})
+		for i := at + 1; i < len(records)-1; i++ {
+			r := records[i]
 			if r.err != nil || r.unended && len(r.cells) < len(header) {
+				passed = append(passed, lines[r.line-1:records[i+1].line-1]...)
 				continue
 			}
 			cells := make([]string, len(names))
@@ -29,9 +35,9 @@ func Reread(file []byte, names ...string) (rows [][]string) {
 			}
 			rows = append(rows, cells)
 		}
-		return rows
+		return rows, strings.Join(passed, "")
 	}
-	return nil
+	return nil, text
 }
 
 // IsAmount reports whether a cell is some amount, as Write or any country's spreadsheet has written it.

@@ -32,14 +32,16 @@ import (
 //	                           (if it is in place of a failed payment, replaces-REFERENCE comes before the id)
 //	references/HASH/ID.json    an order with a --reference, for good
 //	ID.rejected                says that a watcher has called a move rejected
-//	payouts-CHAIN/             the rows that payouts have sent or found (payoutlog.go)
-//	outcomes-CHAIN/            what became of those rows (payoutrecord.go)
+//	outcomes-CHAIN/            the record of the rows that payouts have sent or found (payoutrecord.go)
+//	payouts-CHAIN/             the part of that record which only earlier releases wrote (payoutolder.go)
+//	payouts.lock               held by the payout that adds to the record
 //	fees.lock                  held by the command whose turn it is to pay a fee from Kestrel
 //
 // The ledger keeps a payment from being made twice. The files only lead a retry to its payment, and outlast the ledger's memory.
 const (
 	chainFile      = "chain"
 	feesLock       = "fees.lock"
+	payoutsLock    = "payouts.lock"
 	referencesDir  = "references"
 	orderSuffix    = ".json"
 	rejectedSuffix = ".rejected"

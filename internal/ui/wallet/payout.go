@@ -41,35 +41,53 @@ type RowResult struct {
 
 	// These are set for another asset than dollars.
 	Asset assetJSON `json:"asset,omitzero"`
-	Units uint64    `json:"units,omitempty"`
+	Units uint64    `json:"units,omitempty,string"`
 
 	maxAccountFee uint64
 	opens         uint64         // It counts the accounts that its recipient lacks.
 	asked         bool           // The ledger has said whether it has the row.
 	tried         *client.Try    // the first that this machine knows of, or nil
+	outlived      bool           // That try is older than the ledger's memory.
 	message       *api.MessageID // nil until the row is found saved
 	takenAt       uint64         // the block through which its name finds a move, or 0
 
-	recorded      outcome // what the record had before this run, or zero
-	reported      outcome // what the earlier report had, or zero
-	changed       bool    // That report has another amount, asset or tag for it.
-	paidOtherwise bool    // That report calls it saved, and this key has no such payment.
-	onlyReported  bool    // That report has an id for it which is stored nowhere else.
+	payment       string      // from hashOfPayment
+	stored        stored      // what the record has
+	reported      reportLines // the report's lines that have an id, its reference and its recipient
+	paidOtherwise bool        // It has been saved, but not as a payment that this key has.
+
+	// These are the same, as they were before this run asked the ledger.
+	storedBefore   stored
+	reportedBefore reportLines
 }
 
-// Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
-// The report is that of an earlier run, or empty. If it is of another asset, there are no results, and it must stay.
-func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, report []byte, untilFinal bool) ([]*RowResult, error) {
+func (w *Wallet) newRowResult(row client.PayoutRow) *RowResult {
+	r := &RowResult{Reference: row.Reference, To: row.To, Amount: row.Amount, Tag: row.Tag, Result: rowUnknown}
+	r.Asset, r.Units = assetJSON(w.shown(row.InAsset).Asset), row.InAsset.Units
+	if w.MaxAccountFee != nil {
+		r.maxAccountFee = *w.MaxAccountFee
+	}
+	return r
+}
+
+// Payout withdraws to each row once, and writes each row's result to a report, even after an error.
+// It sends nothing unless the ledger would take every row.
+func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, out *ReportFile, untilFinal bool) error {
 	all := make([]*RowResult, len(rows))
 	for i, row := range rows {
-		all[i] = &RowResult{Row: row.Line, Reference: row.Reference, To: row.To, Amount: row.Amount, Tag: row.Tag, Result: rowUnknown}
-		all[i].Asset, all[i].Units = assetJSON(w.shown(row.InAsset).Asset), row.InAsset.Units
-		if w.MaxAccountFee != nil {
-			all[i].maxAccountFee = *w.MaxAccountFee
-		}
+		all[i] = w.newRowResult(row.PayoutRow)
+		all[i].Row = row.Line
 	}
-	if err := readReport(report, all); err != nil {
-		return nil, sentNothing(err)
+	var earlier earlierReport
+	err := w.updateReport(ctx, out, func(file []byte) ([]byte, error) {
+		earlier = readReport(file, all)
+		return nil, earlier.otherAsset
+	})
+	if err != nil {
+		return sentNothing(err)
+	}
+	for _, r := range all {
+		r.reportedBefore = r.reported
 	}
 	status, err := w.checkChain(ctx)
 	id := w.ChainID
@@ -77,19 +95,42 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, report []byte, un
 		id = status.ChainID()
 	}
 	rec, unreadable := w.readRecord(id, all)
-	if err = cmp.Or(err, unreadable, w.checkTags(all)); err != nil {
-		markOnlyReported(all, false)
-		return all, sentNothing(err)
+	if err = cmp.Or(w.checkTags(all), err, unreadable, earlier.checkUnread(all)); err != nil {
+		return errors.Join(sentNothing(err), w.printPayout(all), w.writeReport(ctx, out, all, rec))
 	}
-	err = w.payRows(ctx, status, all, untilFinal)
+	err = w.payRows(ctx, rec, status, all, untilFinal)
 	if errors.Is(err, client.ErrRestored) { // Nothing that the ledger has said of a row can be relied on.
 		for _, r := range having(all, rowSaved, rowPaid, rowRejected, rowUnknown) {
 			r.take(client.PayoutResult{}, rowUnknown)
 		}
 	}
-	unrecorded := w.addToRecord(rec, all)
-	markOnlyReported(all, unrecorded == nil)
-	return all, errors.Join(err, unrecorded)
+	// The record comes first, since printing may end the process.
+	unrecorded := w.addToRecord(ctx, rec, status, all, false)
+	if unrecorded != nil {
+		unrecorded = fmt.Errorf("recording the results, which another run can do: %w", unrecorded)
+	}
+	return errors.Join(err, unrecorded, w.printPayout(all), w.writeReport(ctx, out, all, rec))
+}
+
+// writeReport derives the report from the record as it is by now. That is nil if it could not be read.
+func (w *Wallet) writeReport(ctx context.Context, out *ReportFile, all []*RowResult, rec *record) error {
+	var text []byte
+	err := w.updateReport(ctx, out, func(file []byte) ([]byte, error) {
+		if rec != nil {
+			_ = rec.catchUp() // What this run knows is still true, and the report's own ids stay in any case.
+		}
+		text = deriveReport(file, all)
+		return text, nil
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("writing the results to %s, which another run can do: %w", out.name, err)
+	case text == nil:
+		w.note("The earlier results in %s are left as they were.", out.name)
+	default:
+		w.note("Each row's result is in %s.", out.name)
+	}
+	return nil
 }
 
 // checkTags also blanks a tag that is the secret key, since the report would show it.
@@ -104,8 +145,8 @@ func (w *Wallet) checkTags(rows []*RowResult) error {
 
 const runAgain = "Run the command again, here or anywhere. It pays no row twice"
 
-func (w *Wallet) payRows(ctx context.Context, status *api.StatusResponse, all []*RowResult, untilFinal bool) error {
-	if err := w.preparePayout(ctx, status, all); err != nil {
+func (w *Wallet) payRows(ctx context.Context, rec *record, status *api.StatusResponse, all []*RowResult, untilFinal bool) error {
+	if err := w.preparePayout(ctx, rec, status, all); err != nil {
 		return sentNothing(err)
 	}
 	if err := w.sendRows(ctx, having(all, rowUnsent), status.Constants.GetMoveFee()); err != nil {
@@ -136,7 +177,7 @@ func (w *Wallet) lookUpSaved(ctx context.Context, rows []*RowResult) error {
 }
 
 // preparePayout checks every row, shows the terms, and notes which rows are about to be sent.
-func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, all []*RowResult) error {
+func (w *Wallet) preparePayout(ctx context.Context, rec *record, status *api.StatusResponse, all []*RowResult) error {
 	// The balances are read before the rows. Otherwise what another machine pays meanwhile would look like an overdraft.
 	source, err := w.purse(ctx, w.holder(w.Key()))
 	if err != nil && source != nil { // The key has no account, so any earlier results are not of this key and chain.
@@ -166,8 +207,8 @@ func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, 
 		}
 		return err
 	}
-	if err := w.rememberFoundRows(status, all); err != nil {
-		return err
+	if err := w.addToRecord(ctx, rec, status, all, false); err != nil { // The question below may never be answered.
+		return errUnusable(err)
 	}
 	due, saved := having(all, rowUnsent), having(all, rowSaved, rowPaid, rowRejected)
 	w.note("The file has %s. Saved before: %s. To pay now: %s.", w.tally(all), w.tally(saved), w.tally(due))
@@ -202,7 +243,10 @@ func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, 
 	if w.Confirm != nil && !w.Confirm(ctx, terms) {
 		return errDeclined
 	}
-	return w.rememberRows(status, status.Height, due)
+	if err := w.addToRecord(ctx, rec, status, due, true); err != nil {
+		return errUnusable(err)
+	}
+	return nil
 }
 
 // accountsOpenedBy counts all the accounts that some rows would open, and the most that one recipient needs.

@@ -17,12 +17,12 @@ type purseBalance struct {
 	Asset assetJSON `json:"asset"`
 	// Index is that of the purse's account. It is nil if the key has none.
 	Index  *uint32 `json:"index,omitempty"`
-	Ledger uint64  `json:"ledger_units"`
+	Ledger uint64  `json:"ledger_units,string"`
 
 	// These are as in balance.
-	Kestrel     *uint64 `json:"kestrel_units,omitempty"`
+	Kestrel     *uint64 `json:"kestrel_units,omitempty,string"`
 	Epoch       *uint64 `json:"epoch,omitempty"`
-	Unconfirmed *uint64 `json:"unconfirmed_units,omitempty"`
+	Unconfirmed *uint64 `json:"unconfirmed_units,omitempty,string"`
 }
 
 // assetJSON has the fields of the API's Denomination.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -53,8 +54,7 @@ func TestWhatChangesDuringAQuestionStopsTheCommand(t *testing.T) { // bugs 2540,
 			return w.Send(ctx, chain.Transfer{To: w.Key(), Amount: 7})
 		}},
 		{chain.FeeRaised, func(ctx context.Context, w *Wallet) error {
-			_, err := w.Payout(ctx, []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, nil, false)
-			return err
+			return w.Payout(ctx, []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, &ReportFile{target: filepath.Join(w.OrdersDir, "..", "results.csv")}, false)
 		}},
 		{client.ErrAlarm, func(ctx context.Context, w *Wallet) error {
 			return w.Deposit(ctx, chain.Deposit{To: w.Key(), Amount: 7}, nil)

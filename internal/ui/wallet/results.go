@@ -1,16 +1,20 @@
 package wallet
 
+// A payout's report is its file of results. Each row's line is derived from the record. But the report is all that two keys share,
+// and all that releases before 727021fe kept of a move's id. So it is read before anything is paid, and no id is dropped from it.
+
 import (
 	"bytes"
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
 )
 
-// These are the columns of a payout's report, which is its file of results.
+// These are the columns of a report.
 const (
 	columnRow = iota
 	columnReference
@@ -21,7 +25,7 @@ const (
 	columnHeight
 	columnWhy
 	columnTag
-	// Only a report in another asset than dollars has these. It leaves columnAmount empty, since that means dollars.
+	// Only a report with another asset than dollars has these. Such a line leaves columnAmount empty, since that means dollars.
 	columnAsset
 	columnAssetAmount
 	columns
@@ -29,15 +33,162 @@ const (
 
 var header = [columns]string{"row", "reference", "to", "amount", "result", "id", "height", "why", "tag", "asset", "asset_amount"}
 
-// widthFor is how many columns a report in some asset has.
-func widthFor(d chain.Denomination) int {
-	if d.IsDollars() {
-		return columnAsset
-	}
-	return columns
+var anID = regexp.MustCompile(`\b[[:xdigit:]]{64}\b`)
+
+// reportLine is a line of a report that was read.
+type reportLine struct {
+	outcome
+	cells   [columns]string
+	row     *RowResult // the one with its reference and its recipient, or nil
+	changed bool       // That row has another amount, asset or tag.
 }
 
-func (r *RowResult) cells(o outcome) []string {
+type reportLines []*reportLine
+
+// same is the first outcome that is of the very payment that its row asks for, or zero.
+func (lines reportLines) same() outcome {
+	for _, line := range lines {
+		if !line.changed {
+			return line.outcome
+		}
+	}
+	return outcome{}
+}
+
+func (lines reportLines) have(id string) bool {
+	return slices.ContainsFunc(lines, func(line *reportLine) bool { return line.ID == id })
+}
+
+// earlierReport is what a report held when it was read.
+type earlierReport struct {
+	lines      reportLines // those that have an id
+	otherAsset error       // It says that a row is there in another asset.
+	unread     []string    // the ids in what could not be read
+}
+
+// readReport also gives each row its lines.
+func readReport(file []byte, rows []*RowResult) (report earlierReport) {
+	type payee struct{ reference, to string }
+	byPayee := make(map[payee]*RowResult, len(rows))
+	for _, r := range rows {
+		byPayee[payee{client.Spellings(sheet.AsText(r.Reference))[0], r.To.String()}], r.reported = r, nil
+	}
+	lines, unread := sheet.Reread(file, header[:], header[columnReference], header[columnTo], header[columnID])
+	report.unread = anID.FindAllString(unread, -1)
+	for _, cells := range lines {
+		height, _ := strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
+		line := &reportLine{
+			outcome: outcome{cells[columnResult], anID.FindString(cells[columnID]), height, cells[columnWhy]},
+			cells:   [columns]string(cells), row: byPayee[payee{client.Spellings(cells[columnReference])[0], cells[columnTo]}],
+		}
+		if line.ID != "" {
+			report.lines = append(report.lines, line)
+		}
+		r := line.row
+		if r == nil {
+			continue
+		}
+		symbol, amount := cells[columnAsset], cells[columnAmount]
+		if symbol != "" {
+			amount = cells[columnAssetAmount]
+		}
+		if symbol != "" && symbol != r.Asset.Symbol {
+			report.otherAsset = fmt.Errorf("the earlier results have row %d in %.20q, and this run would pay it in %s; give the right --asset, or move those results away",
+				r.Row, symbol, r.value().Asset.Name())
+		}
+		line.changed = symbol != r.Asset.Symbol || !sheet.IsAmount(amount, r.value()) || cells[columnTag] != string(r.Tag)
+		if line.ID != "" {
+			r.reported = append(r.reported, line)
+		}
+	}
+	return report
+}
+
+// checkUnread fails if the report has an id that would be lost, and that may be some row's.
+func (report earlierReport) checkUnread(rows []*RowResult) error {
+	if report.unread == nil {
+		return nil
+	}
+	recorded := map[string]bool{}
+	for _, r := range rows {
+		for _, id := range r.stored.ids {
+			recorded[id] = true
+		}
+	}
+	for _, id := range report.unread {
+		if !recorded[id] {
+			return fmt.Errorf("the earlier results have the id %s in a line that cannot be read, so a row may have been paid; "+
+				"mend them, with the columns reference, to and id, or move them away", id)
+		}
+	}
+	return nil
+}
+
+// deriveReport gives the report that takes the place of an earlier one. It is nil if that must stay, since
+// it may call a row saved that this run has not accounted for.
+func deriveReport(file []byte, rows []*RowResult) []byte {
+	earlier := readReport(file, rows)
+	if slices.ContainsFunc(rows, (*RowResult).unaccounted) || earlier.checkUnread(rows) != nil {
+		return nil
+	}
+	lines, shown := [][columns]string{header}, map[string]bool{}
+	for _, r := range rows {
+		o := r.line()
+		lines, shown[o.ID] = append(lines, r.cells(o)), true
+	}
+	for _, line := range earlier.lines {
+		if !shown[line.ID] && !line.replaced() {
+			lines, shown[line.ID] = append(lines, line.carried()), true
+		}
+	}
+	width := columnAsset
+	if slices.ContainsFunc(lines[1:], func(cells [columns]string) bool { return cells[columnAsset] != "" }) {
+		width = columns
+	}
+	var report bytes.Buffer
+	for _, cells := range lines {
+		_ = sheet.Write(&report, cells[:width]...) // A buffer takes it.
+	}
+	return report.Bytes()
+}
+
+func (r *RowResult) unaccounted() bool {
+	return r.paidOtherwise || !r.asked && slices.ContainsFunc(r.reported, func(line *reportLine) bool { return !slices.Contains(r.stored.ids, line.ID) })
+}
+
+// line is the outcome that the report shows for a row. That is the record's, unless
+// another machine or key has meanwhile written more to the report than the record has.
+func (r *RowResult) line() outcome {
+	own, theirs := r.stored.last, r.reported.same()
+	switch news := theirs != r.reportedBefore.same() && theirs.confirmed(); {
+	case news && (own.ID == "" || own.ID == theirs.ID && own.Result == rowSaved):
+		return theirs
+	case own.ID != "":
+		return own
+	}
+	return r.outcome()
+}
+
+// replaced reports whether the line is of this key's move that was rejected or lost, and whose row now has another.
+// A move that the ledger may have forgotten still stands, whatever has been paid since.
+func (line *reportLine) replaced() bool {
+	r := line.row
+	return r != nil && r.ID != "" && r.tried != nil && !r.outlived && slices.Contains(r.storedBefore.ids, line.ID)
+}
+
+// carried is a line that is kept for its id alone. It is of no row of this run's file, so it has no row's number.
+func (line *reportLine) carried() [columns]string {
+	cells, r := line.cells, line.row
+	cells[columnRow] = ""
+	// If the ledger has since given the row no move or another, this one was lost by a restore, or is another key's.
+	if r != nil && r.asked && !line.changed && line.Result != rowRejected && r.reportedBefore.have(line.ID) {
+		o := line.unconfirmed(outcome{Result: rowUnknown})
+		cells[columnResult], cells[columnWhy] = o.Result, o.Why
+	}
+	return cells
+}
+
+func (r *RowResult) cells(o outcome) [columns]string {
 	cells := [columns]string{
 		columnRow: strconv.Itoa(r.Row), columnReference: r.Reference, columnTo: r.To.String(),
 		columnResult: o.Result, columnID: o.ID, columnWhy: o.Why, columnTag: string(r.Tag),
@@ -45,87 +196,22 @@ func (r *RowResult) cells(o outcome) []string {
 	if o.Height > 0 {
 		cells[columnHeight] = strconv.FormatUint(o.Height, 10)
 	}
-	amount := r.value()
-	if amount.Asset.IsDollars() {
+	if amount := r.value(); amount.Asset.IsDollars() {
 		cells[columnAmount] = amount.Plain()
+	} else {
+		cells[columnAsset], cells[columnAssetAmount] = amount.Asset.Symbol, amount.Plain()
 	}
-	cells[columnAsset], cells[columnAssetAmount] = amount.Asset.Symbol, amount.Plain()
-	return cells[:widthFor(amount.Asset)]
+	return cells
 }
 
-// Report is a CSV file of every row's result. It is nil if the earlier report must stay, since that alone has some payment's id.
-func Report(all []*RowResult) []byte {
-	if all == nil {
-		return nil
-	}
-	var file bytes.Buffer
-	_ = sheet.Write(&file, header[:widthFor(totalOf(all).Asset)]...) // A buffer takes it.
-	for _, r := range all {
-		if r.onlyReported {
-			return nil
-		}
-		_ = sheet.Write(&file, r.cells(r.known())...)
-	}
-	return file.Bytes()
-}
-
-// PrintPayout prints every row's result if JSON is wanted, and their totals. What it prints is this run's word alone.
-func (w *Wallet) PrintPayout(all []*RowResult) (err error) {
+// printPayout prints every row's result if JSON is wanted, and their totals. What it prints is this run's word alone.
+func (w *Wallet) printPayout(all []*RowResult) (err error) {
 	for i := 0; i < len(all) && err == nil; i++ {
 		err = w.report(all[i], "")
 	}
 	for _, result := range []string{rowPaid, rowSaved, rowRejected, rowRefused, rowForgotten, rowUnsent, rowUnknown} {
 		if some := having(all, result); len(some) > 0 {
 			w.note("%-8s %s", result, w.tally(some))
-		}
-	}
-	return err
-}
-
-// known is this run's outcome, or the earlier one if this run could not ask. A forgotten row may since have been lost
-// by a restore, or paid after a rejection. So it keeps its id and its height, and the earlier result is only mentioned.
-func (r *RowResult) known() outcome {
-	now, earlier := r.outcome(), r.earlier()
-	switch {
-	case earlier.ID == "" || r.asked && r.Result != rowForgotten:
-		return now
-	case !r.asked || earlier.Result == rowForgotten:
-		return earlier
-	}
-	now.ID, now.Height = earlier.ID, earlier.Height
-	now.Why += " (an earlier run found it " + earlier.Result + ", which can no longer be checked)"
-	return now
-}
-
-// readReport gives each row what an earlier report says of a saved payment with its reference and its recipient.
-// It fails if that has a row in another asset, since a file need not name its currency, and --asset may have been forgotten.
-func readReport(file []byte, rows []*RowResult) (err error) {
-	type payee struct{ reference, to string }
-	byPayee := make(map[payee]*RowResult, len(rows))
-	for _, r := range rows {
-		byPayee[payee{client.Spellings(sheet.AsText(r.Reference))[0], r.To.String()}] = r
-	}
-	report := sheet.Reread(file, header[:]...)
-	if report == nil {
-		report = sheet.Reread(file, header[:columnAsset]...)
-	}
-	for _, cells := range report {
-		r := byPayee[payee{client.Spellings(cells[columnReference])[0], cells[columnTo]}]
-		if r == nil {
-			continue
-		}
-		symbol, amount := "", cells[columnAmount]
-		if len(cells) == columns {
-			symbol, amount = cells[columnAsset], cells[columnAssetAmount]
-		}
-		if symbol != "" && symbol != r.Asset.Symbol {
-			err = fmt.Errorf("the earlier results have row %d in %.20q, and this run would pay it in %s; give the right --asset, or move those results away",
-				r.Row, symbol, r.value().Asset.Name())
-		}
-		if cells[columnID] != "" {
-			height, _ := strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
-			r.reported = outcome{cells[columnResult], cells[columnID], height, cells[columnWhy]}
-			r.changed = symbol != r.Asset.Symbol || !sheet.IsAmount(amount, r.value()) || cells[columnTag] != string(r.Tag)
 		}
 	}
 	return err

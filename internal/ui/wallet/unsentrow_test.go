@@ -53,14 +53,18 @@ func TestARunThatCannotReadItsOrdersCallsNoPaidRowUnsent(t *testing.T) {
 		ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: noMemory{onePage{page: &api.FeedResponse{Height: 900}}}}))
 		check(err)
 		w := Wallet{Ledger: ledger, Signer: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), OrdersDir: dir, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
-		earlier := Report([]*RowResult{{Row: 2, Reference: "rent", To: w.Key(), Amount: 7, Result: rowPaid, ID: "its-id", Height: 5}})
+		report := filepath.Join(dir, "results.csv")
+		earlier := "row,reference,to,amount,result,id,height,why,tag\n2,rent," + w.Key().String() + ",0.07,paid," + chain.MoveID{1}.String() + ",5,,\n"
+		check(os.WriteFile(report, []byte(earlier), 0o600))
+		out, err := OpenReport(report)
+		check(err)
 		check(os.MkdirAll(filepath.Join(dir, "payouts-"+chain.ID{1}.String(), "5-unreadable"), 0o700))
 
-		results, err := w.Payout(t.Context(), []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, earlier, false)
+		err = w.Payout(t.Context(), []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, out, false)
 		if err == nil || !strings.Contains(err.Error(), "5-unreadable") {
 			t.Fatalf("it ends with %v", err)
 		}
-		if now := Report(results); now != nil {
+		if now, _ := os.ReadFile(report); string(now) != earlier {
 			t.Errorf("the row is paid, and the file that says so gives way to:\n%s", now)
 		}
 	})
