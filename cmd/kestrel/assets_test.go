@@ -123,8 +123,9 @@ func TestAPayoutNeverPaysOneCurrencyAsAnother(t *testing.T) {
 	write("signed.csv", "reference,to,amount\na,ANN,$1.00\n")
 	term.fail("kestrel payout signed.csv --asset EUR", "is not an amount in EUR", "--asset")
 	write("titled.csv", "PAYROLL for May, in EUR\r\n\r\nreference,to,amount\r\nJPY-1,ANN,1.00\r\n")
-	term.fail("kestrel payout titled.csv", "title names EUR, and this run would pay USD")
-	term.fail("kestrel payout titled.csv --asset EUR", "the recipient has no account in EUR")
+	term.fail("kestrel payout titled.csv", `the title "PAYROLL for May in EUR"`, "would pay them in US dollars")
+	term.fail("kestrel payout titled.csv --asset EUR", "would pay them in EUR")
+	term.fail(`eval kestrel payout titled.csv --asset EUR $(kestrel payout titled.csv 2>&1 | grep -e --ignore-title)`, "the recipient has no account in EUR")
 
 	write("rows.csv", "reference,to,amount\na,ANN,10.50\nb,BOB,3\n")
 	term.fail("kestrel payout rows.csv --asset EUR", "the recipient has no account in EUR")

@@ -17,6 +17,7 @@ type payoutCmd struct {
 	Out  string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"Where to write each row's result, or - for the standard output. By default, rows.results.csv for rows.csv."`
 
 	IgnoreColumn []string `env:"-" placeholder:"NAME" help:"A column that has no bearing on the payments, by its name, or its number if it has none."`
+	IgnoreTitle  []string `env:"-" sep:"none" placeholder:"TEXT" help:"A title above the header, or a total's label, that does not put the amounts in another asset than this run pays."`
 
 	// Wait, Yes and Force are off by default for the same reasons as a single withdrawal's. See journal/payouts.md.
 	Wait  bool `help:"Wait until each row is paid or rejected."`
@@ -43,12 +44,9 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	if err := c.useAsset(ctx, w); err != nil {
 		return fmt.Errorf("this run sent nothing: %w", err)
 	}
-	rows, err := sheet.ReadPayouts(text, w.Asset, c.IgnoreColumn...)
+	rows, err := sheet.ReadPayouts(text, w.Asset, sheet.Ignored{Columns: c.IgnoreColumn, Titles: c.IgnoreTitle})
 	if err != nil {
 		return fmt.Errorf("nothing was sent, since %s cannot be read:\n%w", c.File, err)
-	}
-	if err := w.CheckTitle(ctx, text); err != nil {
-		return fmt.Errorf("this run sent nothing: %w", err)
 	}
 	w.MaxAccountFee = &c.MaxAccountFee
 	if c.Out == "" {

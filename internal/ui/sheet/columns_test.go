@@ -13,18 +13,18 @@ func TestAColumnIsKnownOrIgnoredByItsOwner(t *testing.T) { // bugs 2024, 2025, 3
 		"Destination tag": "'Destination tag'", "Tag (optional)": "'Tag (optional)'", "Ann's, net": `'Ann'\''s\, net'`, "": "4",
 	} {
 		file := []byte("reference;to;amount;" + name + "\na;" + payee.String() + ";1500;JPY\n")
-		rows, err := ReadPayouts(file, chain.Denomination{}, "note")
+		rows, err := ReadPayouts(file, chain.Denomination{}, Ignored{Columns: []string{"note"}})
 		if rows != nil || err == nil || !strings.HasSuffix(err.Error(), " --ignore-column="+flag) || !strings.Contains(err.Error(), `"JPY" in row 2`) {
 			t.Errorf("%q gives %v, %v", name, rows, err)
 		}
-		if rows, err := ReadPayouts(file, chain.Denomination{}, strings.ToUpper(name), "4"); err != nil || rows[0].Amount != 1500_00 || rows[0].Tag != "" {
+		if rows, err := ReadPayouts(file, chain.Denomination{}, Ignored{Columns: []string{strings.ToUpper(name), "4"}}); err != nil || rows[0].Amount != 1500_00 || rows[0].Tag != "" {
 			t.Errorf("once %q is ignored, it gives %v, %v", name, rows, err)
 		}
 	}
 }
 
 func TestAKnownColumnCannotBeIgnored(t *testing.T) {
-	if rows, err := ReadPayouts([]byte("reference,to,amount,currency\na,"+payee.String()+",1500,JPY\n"), chain.Denomination{}, "currency"); err == nil {
+	if rows, err := ReadPayouts([]byte("reference,to,amount,currency\na,"+payee.String()+",1500,JPY\n"), chain.Denomination{}, Ignored{Columns: []string{"currency"}}); err == nil {
 		t.Errorf("it is read as %v", rows)
 	}
 }

@@ -21,34 +21,10 @@ var dollars = currency{
 }
 
 // symbols has the signs that spreadsheets write for one asset alone. The yen shares its sign with the yuan.
-var symbols = map[string]string{"$": chain.DollarSymbol, "€": "EUR", "£": "GBP"}
+var symbols = map[string]string{"€": "EUR", "£": "GBP"}
 
 // anotherSign matches a number with what may be a currency's sign or symbol.
 var anotherSign = regexp.MustCompile(`\p{Sc}|^[A-Z]{2,12}\p{Zs}*\d|\d\p{Zs}*[A-Z]{2,12}$`)
-
-var titleWord = regexp.MustCompile(`\b[A-Z][A-Z\d]{1,11}\b|\p{Sc}`)
-
-// TitleCurrencies lists what the text above a file's header may say of its currency: the symbols of
-// the signs in it, and its words in capitals. Only the ledger knows which of those words are assets.
-func TitleCurrencies(file []byte) (signed, words []string) {
-	text := decode(file)
-	for _, separator := range separators {
-		l, _, found := findLayout(text, separator)
-		if !found {
-			continue
-		}
-		lines := strings.SplitN(text, "\n", max(l.header.line, 1))
-		for _, word := range titleWord.FindAllString(strings.Join(lines[:len(lines)-1], " "), -1) {
-			if symbol, ok := symbols[word]; ok {
-				signed = append(signed, symbol)
-			} else {
-				words = append(words, word)
-			}
-		}
-		break
-	}
-	return signed, words
-}
 
 func currencyOf(asset chain.Denomination) currency {
 	if asset.IsDollars() {

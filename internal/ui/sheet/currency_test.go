@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -15,7 +14,7 @@ func asset(symbol string, decimals uint8) chain.Denomination {
 var euros, yen, dinars, ether = asset("EUR", 2), asset("JPY", 0), asset("KWD", 3), asset("ETH", 8)
 
 func readIn(d chain.Denomination, amount, currency string) ([]Row, error) {
-	return ReadPayouts([]byte("reference;to;amount;currency\na;"+payee.String()+";"+amount+";"+currency+"\n"), d)
+	return ReadPayouts([]byte("reference;to;amount;currency\na;"+payee.String()+";"+amount+";"+currency+"\n"), d, Ignored{})
 }
 
 func TestAnAmountIsReadWithItsAssetsDecimals(t *testing.T) {
@@ -45,7 +44,7 @@ func TestADoubtfulAmountOfAnotherAssetIsRefused(t *testing.T) {
 		}
 	}
 	// With a comma for its point, this would be 1.2345 ETH and no tag.
-	if rows, err := ReadPayouts([]byte("reference,to,amount,tag\na,"+payee.String()+",1,2345\n"), ether); err == nil {
+	if rows, err := ReadPayouts([]byte("reference,to,amount,tag\na,"+payee.String()+",1,2345\n"), ether, Ignored{}); err == nil {
 		t.Errorf("it is read as %v", rows)
 	}
 }
@@ -61,17 +60,6 @@ func TestARowThatNamesOneCurrencyIsReadInNoOther(t *testing.T) {
 					}
 				}
 			}
-		}
-	}
-}
-
-func TestOnlyTheTextAboveTheHeaderIsATitle(t *testing.T) {
-	row := "GBP-1," + payee.String() + ",$1.00\n"
-	for text, want := range map[string]string{
-		"Payouts (€)\rin EUR; MAY\rREFERENCE,TO,AMOUNT\r" + row: "[EUR] [EUR MAY]", "REFERENCE,TO,AMOUNT\n" + row: "[] []", row: "[] []",
-	} {
-		if got := fmt.Sprint(TitleCurrencies([]byte(text))); got != want {
-			t.Errorf("%q gives %s", text, got)
 		}
 	}
 }

@@ -12,7 +12,7 @@ func FuzzPayoutFile(f *testing.F) {
 	f.Add([]byte("reference,to,amount\na," + to + ",1.50\nb," + to + ",\"1,200.00\"\n"))
 	f.Add([]byte("\ufeffreference;to;amount;tag\r\na;" + to + ";1,50;7\r\n"))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		rows, err := ReadPayouts(file, chain.Denomination{})
+		rows, err := ReadPayouts(file, chain.Denomination{}, Ignored{})
 		if err != nil && len(rows) > 0 {
 			t.Fatalf("%d rows come with the error %v", len(rows), err)
 		}

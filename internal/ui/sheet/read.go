@@ -77,18 +77,24 @@ func nameRows(rows []int) string {
 var errNoColumns = errors.New("no row names the columns reference, to and amount, or has just those three with an address in the middle; " +
 	"save the sheet as CSV in UTF-8, and begin it with the row reference,to,amount")
 
+// Ignored is what a file's owner has said to have no bearing on its payments.
+type Ignored struct {
+	Columns []string // by name, or by number if they have none
+	Titles  []string
+}
+
 // ReadPayouts reads every row of a file, or none. Whatever could be read in two ways is one of the Problems.
-// So is a column that it does not know, unless that is among the ignored, and any sign of another currency than the asset.
-func ReadPayouts(file []byte, asset chain.Denomination, ignored ...string) ([]Row, error) {
+// So are a column and a title that it does not know, unless they are ignored, and any sign of another currency than the asset.
+func ReadPayouts(file []byte, asset chain.Denomination, ignored Ignored) ([]Row, error) {
 	text := decode(file)
 	for _, separator := range separators {
 		if l, records, found := findLayout(text, separator); found {
 			l.currency = currencyOf(asset)
-			err := cmp.Or(checkTitle(text, l.header.line), checkQuoted(append(records, l.header), separator), l.checkColumns(records, ignored))
+			err := cmp.Or(checkTitle(text, l.header.line), checkQuoted(append(records, l.header), separator), l.checkColumns(records, ignored.Columns))
 			if err != nil {
 				return nil, err
 			}
-			return l.readRows(records)
+			return l.readRows(records, []title{titleAbove(text, l.header.line)}, ignored.Titles)
 		}
 	}
 	return nil, errNoColumns
@@ -150,7 +156,7 @@ func findLayout(text string, separator rune) (l layout, rest []record, found boo
 
 func looksLikeAddress(cell string) bool { return strings.HasPrefix(strings.ToLower(cell), "kes1") }
 
-func (l layout) readRows(records []record) (rows []Row, _ error) {
+func (l layout) readRows(records []record, titles []title, ignored []string) (rows []Row, _ error) {
 	var problems Problems
 	payments := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !looksLikeAddress(r.cell(l.columns[1])) })
 	l.numbersFollow = len(payments) > 1 && !l.tagsHaveCents(payments) && every(payments, func(r record) bool { return l.currency.mayBeAmount(r.cell(l.columns[2] + 1)) })
@@ -164,8 +170,13 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 		row, err := l.readRow(r)
 		name := client.Spellings(row.Reference)[0]
 		switch {
-		case err != nil && i == len(records)-1 && l.isTotal(r, total):
-			continue
+		case err != nil && i == len(records)-1 && l.isTotal(r):
+			var label title
+			// After a row that could not be read, the total says nothing new.
+			if label, err = l.readTotal(r, total); err == nil || problems != nil {
+				titles = append(titles, label)
+				continue
+			}
 		case err != nil:
 		case r.unended && l.looksCut(r, whole):
 			err = errCutShort
@@ -190,17 +201,10 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 	if rows == nil {
 		return nil, errors.New("it has no payment below its header")
 	}
-	return rows, nil
-}
-
-// isTotal reports whether a record pays nobody, and only states the right total.
-func (l layout) isTotal(r record, total uint64) bool {
-	if len(r.cells) <= slices.Max(l.columns[:]) || r.cells[l.columns[1]] != "" {
-		return false
+	if err := l.checkCurrency(whole, titles, ignored); err != nil {
+		return nil, err
 	}
-	label := strings.ToLower(r.cells[l.columns[0]])
-	stated, err := l.currency.readAmount(r.cells[l.columns[2]])
-	return err == nil && stated == total && (label == "" || strings.Contains(label, "total"))
+	return rows, nil
 }
 
 func (l layout) readRow(r record) (row client.PayoutRow, err error) {
@@ -229,7 +233,7 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 		}
 	}
 	units, err := l.currency.readAmount(r.cells[l.columns[2]])
-	return row.WithSum(l.currency.Of(units).Sum()), cmp.Or(l.checkSplit(r), err, l.currency.check(r.cell(column(l.header.cells, currencyColumn))))
+	return row.WithSum(l.currency.Of(units).Sum()), cmp.Or(l.checkSplit(r), err, l.currency.check(l.currencyCell(r)))
 }
 
 var mangled = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|#+|#(REF!|VALUE!|NAME\?|DIV/0!|NUM!|N/A))$`)

@@ -14,7 +14,7 @@ var payee = chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, 32)))
 var ignored = strings.Fields("note a b gross name date count fee 1")
 
 func read(text string) ([]Row, error) {
-	return ReadPayouts([]byte(strings.ReplaceAll(text, "@", payee.String())), chain.Denomination{}, ignored...)
+	return ReadPayouts([]byte(strings.ReplaceAll(text, "@", payee.String())), chain.Denomination{}, Ignored{Columns: ignored, Titles: []string{"Payouts May"}})
 }
 
 func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
@@ -22,7 +22,7 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 		"plain":           "reference,to,amount\né 1,@,1234.5\n007,@,3\n",
 		"no header":       "é 1,@,1234.50\n007,@,3.00",
 		"Excel":           "\ufeffReference,To,Amount\r\né 1,@,\"$1,234.50 \"\r\n007,@,$3.00\r\n,,\r\n",
-		"German":          "sep=;\nreference;to;amount\né 1;@;1.234,50\n007;@;3,00 $\n",
+		"German":          "sep=;\nreference;to;amount\né 1;@;1.234,50 $\n007;@;3,00 $\n",
 		"French":          "reference\tto\tamount\ré 1\t@\t1\u202f234,5\r007\t@\t3\r",
 		"title and total": "Payouts, \"May\"\n\nnote,amount,to,reference\n\"a\nb\", 1234.5000, @, é 1 \n,3,@,007\n,1237.50,,Total\n",
 	} {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
 )
 
 // Denomination looks an asset up by its symbol or its id, or gives dollars if the name is empty.
@@ -71,26 +70,4 @@ func inAsset(d chain.Denomination) string {
 		return ""
 	}
 	return " in " + d.Symbol
-}
-
-// CheckTitle refuses a file of payouts whose title, above its header, names another currency than the command's.
-func (w *Wallet) CheckTitle(ctx context.Context, file []byte) error {
-	named, words := sheet.TitleCurrencies(file)
-	if len(words) > 0 {
-		listed, err := ask(ctx, w, w.Ledger.Assets)
-		if err != nil {
-			return fmt.Errorf("asking whether the file's title names an asset: %w", err)
-		}
-		for _, a := range listed.Assets {
-			if symbol := a.Denomination.Chain().Name(); slices.Contains(words, symbol) {
-				named = append(named, symbol)
-			}
-		}
-	}
-	for _, symbol := range named {
-		if symbol != w.Asset.Name() {
-			return fmt.Errorf("the file's title names %s, and this run would pay %s; give the right --asset, or delete the title", symbol, w.Asset.Name())
-		}
-	}
-	return nil
 }
