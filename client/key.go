@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -57,9 +58,6 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("%w; run: chmod 600 %s", ErrKeyExposed, path)
-	}
 	text, err := io.ReadAll(io.LimitReader(f, 1<<10))
 	if err != nil {
 		return nil, fmt.Errorf("reading the key file: %w", err)
@@ -75,7 +73,16 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	}
 	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
 	if err != nil || len(seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("%s is not a key file, which holds 64 hexadecimal digits", path)
+		return nil, fmt.Errorf("%s is not a key file, which holds a secret as 64 hexadecimal digits; %s", path, aboutPublicKeys)
+	}
+	// A public key can be written as just such digits. Anyone could sign for the address whose secret it was taken for.
+	if strings.EqualFold(filepath.Ext(path), ".pub") {
+		return nil, fmt.Errorf("%s is named as a public key, and its digits would be read as a secret; %s, and a secret needs another name", path, aboutPublicKeys)
+	}
+	if info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("%w, and is read as a secret key; if it is one, run: chmod 600 %s; %s", ErrKeyExposed, path, aboutPublicKeys)
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
 }
+
+const aboutPublicKeys = "a public key must be in PEM, as openssl pkey -pubout writes it"

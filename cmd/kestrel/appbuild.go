@@ -57,7 +57,7 @@ func (c *appBuildCmd) Run(ctx context.Context) error {
 		return err
 	}
 	file := image.File()
-	if err := os.WriteFile(c.Out, file, 0o644); err != nil {
+	if err := writeOutput(c.Out, file, c.Sources...); err != nil {
 		return err
 	}
 	if c.JSON {
@@ -79,7 +79,7 @@ func (c *appBuildCmd) build(ctx context.Context) (image appfile.Image, _ error) 
 		image, err = appbuild.Convert(linked)
 	}
 	if err == nil && c.ELF != "" {
-		err = os.WriteFile(c.ELF, linked, 0o644)
+		err = writeOutput(c.ELF, linked, c.Sources...)
 	}
 	return image, err
 }
@@ -95,18 +95,10 @@ func (c *appBuildCmd) compile(ctx context.Context) ([]byte, error) {
 	return appbuild.CompileRust(ctx, c.CC, c.Sources[0], os.Stderr)
 }
 
-// checkOutputs keeps a slip of the hand from overwriting a source.
+// checkOutputs comes before the build, so that one output is not written if the other is refused.
 func (c *appBuildCmd) checkOutputs() error {
-	for _, name := range []string{c.Out, c.ELF} {
-		output, err := os.Stat(name)
-		if err != nil {
-			continue
-		}
-		for _, source := range c.Sources {
-			if input, err := os.Stat(source); err == nil && os.SameFile(input, output) {
-				return fmt.Errorf("%s is both a source and an output", name)
-			}
-		}
+	if c.ELF == "" {
+		return checkOutput(c.Out, c.Sources...)
 	}
-	return nil
+	return errors.Join(checkOutput(c.Out, c.Sources...), checkOutput(c.ELF, c.Sources...))
 }

@@ -32,7 +32,10 @@ func (a proposalArg) refuseExisting() error {
 
 func (a proposalArg) save(p proposal) error {
 	draft := a.File + ".new"
-	if err := os.WriteFile(draft, p.Encode(), 0o644); err != nil {
+	if err := checkOutput(a.File); err != nil {
+		return err
+	}
+	if err := writeOutput(draft, p.Encode()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft, a.File); err != nil {

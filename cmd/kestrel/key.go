@@ -25,7 +25,7 @@ type (
 )
 
 func (c *keyNewCmd) Run() error  { return c.print(client.NewKey(c.File)) }
-func (c *keyShowCmd) Run() error { return c.print(signer.Read(c.File)) }
+func (c *keyShowCmd) Run() error { return c.print(readKeyFile(c.File)) }
 
 func (f keyFile) print(key crypto.Signer, err error) error {
 	if err != nil {

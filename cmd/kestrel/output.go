@@ -1,28 +1,20 @@
 package main
 
 import (
-	"fmt"
 	"os"
-	"regexp"
 
-	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
+	"github.com/kestrel-bridge/kestrel/client"
 )
 
-var secretKey = regexp.MustCompile(`^\s*([[:xdigit:]]{64}\s*$|kestrel key )|PRIVATE KEY-----`)
+// checkOutput guards every file that a command writes. The user's key file is an input even of a command that has no use for it.
+func checkOutput(path string, inputs ...string) error {
+	return client.CheckOutput(path, append([]string{os.Getenv("KESTREL_KEY")}, inputs...)...)
+}
 
-// refuseOverwrite fails if a command's output would replace one of its inputs, or any key.
-func refuseOverwrite(output string, inputs ...string) error {
-	out, err := os.Stat(output)
-	if err != nil || !out.Mode().IsRegular() {
-		return nil //nolint:nilerr // Nothing would be lost, and writing says what is wrong.
+// writeOutput writes a file, unless checkOutput refuses that.
+func writeOutput(path string, data []byte, inputs ...string) error {
+	if err := checkOutput(path, inputs...); err != nil {
+		return err
 	}
-	for _, path := range inputs {
-		if input, err := os.Stat(path); err == nil && os.SameFile(input, out) {
-			return fmt.Errorf("that would overwrite %s", path)
-		}
-	}
-	if text, err := textfile.Read(output); err == nil && secretKey.Match(text) {
-		return fmt.Errorf("that would overwrite the key in %s", output)
-	}
-	return nil
+	return os.WriteFile(path, data, 0o644)
 }

@@ -70,7 +70,7 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 }
 
 func (c *payoutCmd) openReport() (*wallet.ReportFile, error) {
-	if err := refuseOverwrite(c.Out, c.File, c.Key, c.CA); err != nil {
+	if err := checkOutput(c.Out, c.File, c.Key, c.CA); err != nil {
 		return nil, err
 	}
 	return wallet.OpenReport(c.Out)

@@ -50,11 +50,8 @@ func (c *receiptCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 		name += "." + w.Asset.Symbol
 	}
 	path := cmp.Or(c.Out, name+".receipt.json")
-	if err := refuseOverwrite(path, c.Key, c.Order, c.CA); err != nil {
+	if err := writeOutput(path, file.Bytes(), c.Key, c.Order, c.CA); err != nil {
 		return fmt.Errorf("%w; name another file with --out", err)
-	}
-	if err := os.WriteFile(path, file.Bytes(), 0o644); err != nil {
-		return err
 	}
 	if err := c.show(signed); err != nil {
 		return err

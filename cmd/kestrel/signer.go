@@ -25,3 +25,8 @@ func (f signerFlags) signerFor(ctx context.Context, keyFile string) (crypto.Sign
 	}
 	return signer.Open(keyFile, signer.Command{Line: f.SignerCommand, Timeout: f.SignerTimeout, Stderr: os.Stderr, Interrupt: ctx.Done()})
 }
+
+// readKeyFile is for a command that needs only the address, and so has no flag for a signer. It refuses the same files as one that signs.
+func readKeyFile(path string) (crypto.Signer, error) {
+	return signer.Read(path, signer.Command{Line: os.Getenv("KESTREL_SIGNER_COMMAND")})
+}

@@ -42,7 +42,11 @@ func noteCrashes(path string, log *slog.Logger) {
 		return
 	}
 	_ = os.MkdirAll(filepath.Dir(path), 0o700) // If this fails, so does Create.
-	file, err := os.Create(path)
+	var file *os.File
+	err := checkOutput(path)
+	if err == nil {
+		file, err = os.Create(path)
+	}
 	if err == nil {
 		err = errors.Join(debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
 	}

@@ -175,5 +175,5 @@ func (f walletFlags) readKey() (crypto.Signer, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	return signer.Read(f.Key)
+	return readKeyFile(f.Key)
 }

@@ -68,7 +68,7 @@ func (c *witnessesNameCmd) Run(ctx context.Context) error {
 			return err
 		}
 		file := filepath.Join(c.Dir, witness.ListFile)
-		if err := os.WriteFile(file, list.Text(), 0o644); err != nil {
+		if err := writeOutput(file, list.Text(), c.AuthorityKey); err != nil {
 			return err
 		}
 		fmt.Printf("List %d is signed. Copy %s into every replica's directory of credentials. They read it without a restart.\n", list.Serial, file)

@@ -8,6 +8,8 @@ import (
 	"log"
 	"os"
 	"syscall"
+
+	"github.com/kestrel-bridge/kestrel/client"
 )
 
 // This file stands in for a database.
@@ -25,6 +27,7 @@ func (b *books) file(name string) string {
 func (b *books) save() {
 	text, err := json.Marshal(b)
 	must(err)
+	must(errors.Join(client.CheckOutput("books.new"), client.CheckOutput(b.file("books"))))
 	file, err := os.Create("books.new")
 	must(err)
 	_, err = file.Write(text)

@@ -8,6 +8,8 @@ import (
 	"log"
 	"os"
 	"syscall"
+
+	"github.com/kestrel-bridge/kestrel/client"
 )
 
 // This file stands in for a database.
@@ -17,6 +19,7 @@ import (
 func (b *books) save() {
 	text, err := json.Marshal(b)
 	must(err)
+	must(errors.Join(client.CheckOutput("books.new"), client.CheckOutput("books.json")))
 	file, err := os.Create("books.new")
 	must(err)
 	_, err = file.Write(text)

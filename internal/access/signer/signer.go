@@ -19,13 +19,21 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
 
-// Read returns the signer for a key file. If that has only a public key, it is a Command with no Line, which cannot sign.
-func Read(path string) (crypto.Signer, error) {
+// Read returns the signer for a key file. If that has only a public key, it is the command, which cannot sign if it has no Line.
+// With a Line no other file is read, since a public key in hexadecimal looks just like a secret one.
+func Read(path string, command Command) (crypto.Signer, error) {
 	switch key, public, err := readPublic(path); {
 	case err != nil:
 		return nil, err
 	case public:
-		return Command{Key: key}, nil
+		command.Key = key
+		return command, nil
+	case command.Line != "":
+		if _, err := os.Stat(path); err != nil {
+			return nil, fmt.Errorf("reading the key file: %w", err)
+		}
+		return nil, fmt.Errorf("%s holds a secret key, or a public key that is not in PEM, and --signer-command is for a file that has only an address or a public key in PEM; "+
+			"name such a file, or for a secret key leave out the flag and KESTREL_SIGNER_COMMAND", path)
 	}
 	secret, err := client.ReadKey(path)
 	if err != nil {
@@ -34,23 +42,13 @@ func Read(path string) (crypto.Signer, error) {
 	return secret, nil
 }
 
-// Open is Read for a caller that must sign. The command is for a file that has only a public key, and otherwise must have no Line.
+// Open is Read for a caller that must sign.
 func Open(path string, command Command) (crypto.Signer, error) {
-	s, err := Read(path)
-	_, public := s.(Command)
-	switch {
-	case err != nil:
-		return nil, err
-	case public && command.Line == "":
+	s, err := Read(path, command)
+	if _, public := s.(Command); public && command.Line == "" {
 		return nil, fmt.Errorf("%s holds an address, which cannot sign; name the key file that it came from, or give --signer-command", path)
-	case public:
-		command.Key = KeyOf(s)
-		return command, nil
-	case command.Line != "":
-		return nil, fmt.Errorf("%s holds a secret key, and --signer-command is for a file that has only an address or a public key; "+
-			"name that file, or leave out the flag and KESTREL_SIGNER_COMMAND", path)
 	}
-	return s, nil
+	return s, err
 }
 
 // readPublic reads a file that holds an address, or a public key in PEM. It leaves any other file to client.ReadKey.

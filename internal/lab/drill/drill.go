@@ -91,6 +91,12 @@ func (s *supervisor) prepare(guest []byte) error {
 	if err := s.lockOut(); err != nil {
 		return err
 	}
+	logs, _ := filepath.Glob(filepath.Join(s.out, logsDir, "*.log")) // A name that is no pattern matches nothing.
+	for _, replaced := range append(logs, filepath.Join(s.out, ReportFile)) {
+		if err := client.CheckOutput(replaced); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(os.RemoveAll(s.scratch), os.RemoveAll(filepath.Join(s.out, ReportFile))); err != nil {
 		return err
 	}
