@@ -29,3 +29,12 @@ The script that makes one refuses to overwrite it.
 - Rebuilding an older index was reported as damage, and is now only logged. That of `a70a977` still counts once, since it has no salt, and so looks like one that has lost it.
 - `a70a977` has no `kestrel backup` and no references. Its backup is made as its own runbook said.
 - Answers are compared as JSON, and may gain fields.
+
+## The default chain, frozen at 727021fe
+
+`freeze` and `freeze-continuous` found hourly chains and chains of edition 4, so neither stores anything that only edition 5 has. `freeze-default` therefore runs the chain that `init` founds, with 100 ms blocks and `trace_bits` 26 as its only changes of substance.
+Its zip has 9.7 MB, since a state is recorded only after 512 epochs, and that took 4,200 blocks. We kept the default rather than shorten it, because short constants had turned earlier trials into edition 4 unnoticed.
+
+The recorder of transcripts knew nothing of assets, applications, witnesses or appendices, and never topped up a debt. It now has a mode `kernel` with all of those.
+We measured what it reaches with Go's coverage of `internal/rules/ledger`. That showed `payDebts` at 0% and `writeOff` at 40% in the first try, and 86% and 93% once the plots paid debts and named keys to write off. Sales are still only in the stored chains.
+It records editions 4 and 5. The transcript of `fb3032d8` has the older ones.

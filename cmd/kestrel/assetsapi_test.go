@@ -233,7 +233,7 @@ func (x *issuing) checkApplication(t *testing.T) {
 }
 
 func TestTheLastReleaseTakesNoAssetForDollars(t *testing.T) {
-	old := needs.Release(t, needs.LastRelease)
+	old := needs.Release(t, needs.BeforeAssets)
 	x := startIssuing(t, 0)
 	text, err := protojson.Marshal(x.balanceReceipt())
 	must(t, err)

@@ -33,7 +33,7 @@ func (term *terminal) sendEuros(to string) []string {
 // TestTheLastReleasesExchangeAndClientsCreditNoEuros has the last release's programs read a chain on which euros have been sent to them.
 func TestTheLastReleasesExchangeAndClientsCreditNoEuros(t *testing.T) {
 	needs.Time(t)
-	source := needs.Source(t, needs.LastRelease)
+	source := needs.Source(t, needs.BeforeAssets)
 	buildIn(t, source, "go build -buildvcs=false -trimpath -o . ./cmd/kestrel ./examples/exchange")
 	x := &exchangeTrial{program: filepath.Join(source, "exchange"), credited: map[string]uint64{}, debited: map[string]uint64{}}
 	x.terminal = startChainWith(t, withAssets(t))

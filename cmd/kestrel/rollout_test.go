@@ -78,7 +78,7 @@ func refuses(why string) string {
 }
 
 // foundWith has a program found a chain of five replicas, and run every daemon. It is also the terminal's kestrel.
-func foundWith(t *testing.T, program string, preset chain.Preset) *rollout {
+func foundWith(t *testing.T, program, flags string) *rollout {
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute) // It only ends a test that is stuck.
 	t.Cleanup(cancel)
 	var ports cluster.Ports
@@ -91,12 +91,11 @@ func foundWith(t *testing.T, program string, preset chain.Preset) *rollout {
 	dir := t.TempDir()
 	r := &rollout{terminal: &terminal{t: t, ctx: ctx, dir: dir, env: append(os.Environ(),
 		"PATH="+filepath.Dir(program)+string(os.PathListSeparator)+os.Getenv("PATH"), "XDG_STATE_HOME="+t.TempDir(), "KESTREL_KEY="+setup.TreasuryKey,
-		"KESTREL_REPLICAS="+take(5), "KESTREL_SEAT_PORTS="+take(5), "KESTREL_WATCHERS="+take(1), "KESTREL_PROVIDERS="+take(1),
+		"KESTREL_REPLICAS="+take(5), "KESTREL_SEAT_PORTS="+take(5), "KESTREL_WATCHERS="+take(1), "KESTREL_PROVIDERS="+take(1), "witnesses="+take(3),
 	)}}
-	r.run(fmt.Sprintf(`kestrel init --dir . --preset %s --funds 1000000 --peers %s --validators %s \
+	r.run(fmt.Sprintf(`kestrel init --dir . %s --funds 1000000 --peers %s --validators %s --twins %s \
 		--replicas $KESTREL_REPLICAS --watchers $KESTREL_WATCHERS --providers $KESTREL_PROVIDERS \
-		--set block_time=100ms --set epoch_blocks=20 --set trace_bits=20 --set block_steps=200000 --set reserved_withdrawals=4 \
-		--set window=50 --set censorship_budget=5 --set absence_budget=30 --set unbond_blocks=50`, preset, take(5), take(1)))
+		--set block_time=100ms`, flags, take(5), take(1), take(1)))
 	var err error
 	r.chain, err = cluster.Open(dir)
 	must(t, err)
@@ -175,15 +174,21 @@ func TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition(t *test
 	last := needs.Release(t, needs.LastRelease)
 	present, err := os.Executable()
 	must(t, err)
-	for _, preset := range []chain.Preset{chain.Continuous, chain.Hourly} {
-		t.Run(string(preset), func(t *testing.T) {
+	const small = ` --set epoch_blocks=20 --set trace_bits=20 --set block_steps=200000 --set reserved_withdrawals=4 \
+		--set window=50 --set censorship_budget=5 --set absence_budget=30 --set unbond_blocks=50`
+	for name, flags := range map[string]string{
+		"default":                "--witnesses $witnesses",
+		string(chain.Continuous): "--preset continuous --set rules=4" + small,
+		string(chain.Hourly):     "--preset hourly --set rules=0" + small,
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := foundWith(t, last, preset)
+			r := foundWith(t, last, flags)
 			r.expectAllPaid()
 
 			stop := r.keepWithdrawing("load")
 			r.oneAtATime(present)
-			for _, d := range slices.Concat(r.chain.Validators, r.chain.Watchers, r.chain.Providers) {
+			for _, d := range slices.Concat(r.chain.Witnesses, r.chain.Validators, r.chain.Watchers, r.chain.Providers) {
 				must(t, d.Stop())
 				d.Program = present
 				must(t, r.chain.Start(r.ctx, []*cluster.Daemon{d}))
@@ -196,8 +201,10 @@ func TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition(t *test
 			r.run(`kestrel withdraw 1 --to $(kestrel key show load.key) --reference load-0 --orders-dir load`) // It must pay nothing.
 			r.expectAllPaid()
 
-			r.moveToEdition5(preset)
-			r.expectAllPaid()
+			if name != "default" {
+				r.moveToEdition5(chain.Preset(name))
+				r.expectAllPaid()
+			}
 			must(t, r.chain.AwaitReady(r.ctx, r.chain.Daemons()))
 		})
 	}

@@ -18,7 +18,7 @@ import (
 
 func TestGoldenFilesOfUsersProgramsAreTakenUp(t *testing.T) {
 	needs.Time(t)
-	forEach(t, []Release{SwapOfEdition4, BuiltInOfEdition4}, func(t *testing.T, s Stored) {
+	forEach(t, []Release{SwapOfEdition4, BuiltInOfEdition4, Default}, func(t *testing.T, s Stored) {
 		r := open(t, s, program(t))
 		r.startAll()
 		must(t, r.AwaitReady(r.ctx, slices.Concat(r.Replicas, r.Watchers)))

@@ -257,7 +257,7 @@ func (r *running) expectWon(number uint64) {
 
 func (r *running) startAll() {
 	r.t.Helper()
-	for _, d := range slices.Concat(r.Validators, r.Watchers, r.Providers, r.Replicas) {
+	for _, d := range slices.Concat(r.Witnesses, r.Validators, r.Watchers, r.Providers, r.Replicas) {
 		must(r.t, d.Start())
 	}
 }

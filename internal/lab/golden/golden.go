@@ -32,6 +32,7 @@ var Releases = []Release{
 	{"1bacc1fe", "3cf453d475f7ee7cc13fac09703a977fff1b43a56129f0b9fd5493b792e909aa"},
 	{"3fddd8af", "d4199707c427ac72262ce5af3563129c410dc0889d4b0aaaa1e93aa80a91a9a6"},
 	{"fb3032d8", "62eae54ba3f4c92183c38f8af4b678441724f1b8747d7ea6596beb2403cc9b99"},
+	{"727021fe", "387879786ec77e0d889cda558cd883d8cece66b328f83c51bc2dc132ef36a6f1"},
 }
 
 // These are continuous chains. Each was killed in mid-dispute, with several epochs pending and a new guest in its notice.
@@ -47,6 +48,11 @@ var (
 	BuiltInOfEdition4 = Release{"fb3032d8-built-in", "3509b64a027028aef71ae5a1077eb7094258318251e136042702beee42e4af3f"}
 )
 
+// Default is the chain that init founds with no flag: edition 5 with votes, witnesses and the kernel. It has listed euros, deployed an application,
+// survived a power cut, and lost blocks to old disks, which only its witnesses noticed. Two of its three seats have never voted.
+// It was killed in mid-dispute, with several epochs pending and a new fee in its notice.
+var Default = Release{"727021fe-default", "0e6726dc2974d87aacb880b4d9468ff6bcf6c82603e25add2bd3d630e2df61bc"}
+
 // Stored is a copy of a release's files. Its directory holds
 //
 //	cluster/       five replicas, a validator, a watcher and a provider, as kestrel init laid them out, killed in mid-dispute.
@@ -55,7 +61,7 @@ var (
 //	user/, home/   a user's keys, orders and references; on a continuous chain, also a payout's log, receipts and cursors
 //	answers.jsonl  questions about settled matters, with that release's answers
 //
-// The continuous chains of fb3032d8 also have these. A cursor is from the API, and a resume from kestrel feed. All are of Payroll's feed.
+// The continuous chains since fb3032d8 also have these. A cursor is from the API, and a resume from kestrel feed. All are of Payroll's feed.
 //
 //	user/early.{cursor,resume}              from before any loss
 //	user/unflagged.{cursor,resume,receipt}  from a payment of $9 that the outage lost
@@ -85,6 +91,9 @@ type Stored struct {
 	Payroll  chain.Key // opened with $1, and paid $11 and $12 by user/rows.csv, after the cursors were stored
 	Stranger chain.Key // opened with $1, with the key user/stranger.key
 	Word     string    // what kestrel read 0 printed, if the chain had an application
+
+	// On the Default chain Named was paid 25.00 EUR in place of those two, and Payroll also 7.00 EUR by user/euros.csv.
+	App chain.AppID // guest/samples/tickets.app, from which the user has bought three under the name "tickets"
 }
 
 // Unpack copies the release's files to a directory of the test's own.

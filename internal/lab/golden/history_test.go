@@ -12,7 +12,7 @@ import (
 
 // Each chain lost a payment in an outage of which the replicas were not told (bugs 2020 and 3002).
 func TestGoldenCursorsAndReceiptsKnowTheirHistory(t *testing.T) {
-	for _, release := range []Release{SwapOfEdition4, BuiltInOfEdition4} {
+	for _, release := range []Release{SwapOfEdition4, BuiltInOfEdition4, Default} {
 		t.Run(release.Name, func(t *testing.T) {
 			needs.Time(t)
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 // transcripts are of the rules of each release since fb3032d8.
 var transcripts = []Release{
 	{"fb3032d8-rules", "6525b3161099e70dc47bda205db132b8fba3e5ff89d53a05f64ea622c085ab98"},
+	{"727021fe-rules", "bcf9a84f1df8abe7a0ba5c30f8f4216aa6d54f44fcd4b0ba747e4af673a07d17"},
 }
 
 func decode[T any](t *testing.T, files fs.FS, name string) (value T) {

@@ -7,7 +7,10 @@ import (
 )
 
 // LastRelease is the commit of the release from which users upgrade to this one.
-const LastRelease = "fb3032d8"
+const LastRelease = "727021fe"
+
+// BeforeAssets is the last release that knew only dollars, and founded chains of editions before 5.
+const BeforeAssets = "fb3032d8"
 
 // Source unpacks an earlier commit from the repository's history, and returns its directory.
 // The test is skipped if that history is absent, as in a shallow clone or a copy of the files.

@@ -1,4 +1,4 @@
-// Today's TypeScript client takes up what the client of fb3032d8 stored (tools/golden/client.mjs). clients_test.go runs this.
+// Today's TypeScript client takes up what an earlier release's client stored (tools/golden/client.mjs). clients_test.go runs this.
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 

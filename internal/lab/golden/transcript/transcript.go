@@ -46,26 +46,30 @@ func (c Chain) Open() (*ledger.Ledger, error) {
 	return ledger.New(g, func(trace.EpochInputs, uint64, chain.Base, chain.Span, []byte) error { return nil })
 }
 
-// Play drafts the step's block as a leader does, and applies it as a replica does.
-func (s Step) Play(l *ledger.Ledger) (Answers, error) {
-	offered, err := chain.DecodeBlock(s.Offered)
-	if err != nil {
-		return nil, err
-	}
+// Draft builds the step's block from some entries, and gives the reason for each. The ledger is left as it was.
+func (s Step) Draft(l *ledger.Ledger, entries []chain.Entry) (_ *chain.Block, reasons []int) {
 	d := l.Draft(int64(l.Height()))
 	d.Record(s.Record)
 	if s.NoTick {
 		d.WithholdTick()
 	}
-	var reasons []int
-	for _, e := range offered.Entries {
+	for _, e := range entries {
 		if e.Move.Kind().Leaders() {
 			reasons = append(reasons, int(d.Lead(e.Move)))
 		} else {
 			reasons = append(reasons, int(d.Try(e)))
 		}
 	}
-	b := d.BuildAndUndo()
+	return d.BuildAndUndo(), reasons
+}
+
+// Play drafts the step's block as a leader does, and applies it as a replica does.
+func (s Step) Play(l *ledger.Ledger) (Answers, error) {
+	offered, err := chain.DecodeBlock(s.Offered)
+	if err != nil {
+		return nil, err
+	}
+	b, reasons := s.Draft(l, offered.Entries)
 	if err := l.Apply(b); err != nil {
 		return nil, err
 	}

@@ -26,21 +26,31 @@ const (
 
 var modeNames = [modes]string{"hourly", "continuous", "records", "pipelined"}
 
+// firstUnpinned is the oldest edition to record. An earlier transcript has that one too, but not its way to the later ones.
+const firstUnpinned = 4
+
 func main() {
 	var seed uint64
-	for edition := range uint64(chain.KnownRules + 1) {
+	playPlots := func(modeName string, c chain.Constants, contract func() uint32) {
+		for _, plot := range plots {
+			seed++
+			w := newWorld(seed, c, contract())
+			plot.play(w)
+			name := fmt.Sprintf("edition%d-%s-%s", c.Rules, modeName, plot.name)
+			write(name+".chain", w.chain)
+			fmt.Printf("%s: %d blocks, %d epochs, %d amendments, %d burnt, %d assets, %d applications, witnesses of rank %d\n",
+				name, w.Height(), w.OpenEpoch(), w.Amended().Serial, w.Totals().Burnt/bond, w.Assets(), w.Applications(), w.WitnessStage().Rank())
+		}
+	}
+	for edition := uint64(firstUnpinned); edition <= chain.KnownRules; edition++ {
 		for mode, modeName := range modeNames {
 			if c := constants(edition, mode); c.Voting() && mode < pipelined {
 				continue // Votes need a pipeline.
 			}
-			for _, plot := range plots {
-				seed++
-				w := newWorld(seed, constants(edition, mode), uint32(seed+edition)%(abi.RefundContract+1))
-				plot.play(w)
-				name := fmt.Sprintf("edition%d-%s-%s", edition, modeName, plot.name)
-				write(name+".chain", w.chain)
-				fmt.Printf("%s: %d blocks, %d epochs, %d amendments, %d burnt\n", name, w.Height(), w.OpenEpoch(), w.Amended().Serial, w.Totals().Burnt/bond)
-			}
+			playPlots(modeName, constants(edition, mode), func() uint32 { return uint32(seed+edition) % (abi.RefundContract + 1) })
+		}
+		if edition >= chain.KernelRules {
+			playPlots("kernel", underTheKernel(edition), func() uint32 { return abi.KernelContract })
 		}
 	}
 	write("proposals", proposals())

@@ -82,15 +82,24 @@ func (w *world) lead(m chain.Move) { w.offered = append(w.offered, chain.Entry{M
 func (w *world) play(o odds, blocks int) {
 	for range blocks {
 		w.roll(o)
+		if w.Constants().Kernel() {
+			w.outages()
+			w.assets()
+			w.applications()
+		}
 		w.users(o)
 		w.stakers(o)
 		w.amend(o)
 		w.seats(o)
 		w.agree(o)
-		step := transcript.Step{Offered: (&chain.Block{Entries: w.offered}).Encode(), NoTick: w.chance(o.noTick), Changed: transcript.Answers{}}
+		step := transcript.Step{NoTick: w.chance(o.noTick), Changed: transcript.Answers{}}
 		if w.chance(o.record) {
 			step.Record = w.TargetEpoch()
 		}
+		if w.Constants().Kernel() && w.chance(o.agree) {
+			w.appendix(step, o)
+		}
+		step.Offered = (&chain.Block{Entries: w.offered}).Encode()
 		answers, err := step.Play(w.Ledger)
 		must(err)
 		for name, answer := range answers {
@@ -113,6 +122,9 @@ func (w *world) roll(o odds) {
 func (w *world) users(o odds) {
 	if short := w.Shortfall(); short > 0 && w.chance(o.topUp) {
 		w.offer(user, pick[chain.Move](w, chain.Pay{To: chain.Escrow, Amount: short}, chain.Deposit{To: keys[user], Amount: short}))
+	}
+	if w.InDebt() && w.chance(o.topUp/5) {
+		w.offer(user, chain.Pay{To: chain.Escrow, Amount: w.Lacking() / pick[uint64](w, 1, 2)})
 	}
 	if w.chance(o.largeCall) {
 		w.offer(user, chain.Call{Allowance: uint32(w.Constants().BlockSteps)})
@@ -183,16 +195,22 @@ func (w *world) amend(o odds) {
 
 func (w *world) newGuest(t *chain.Terms) {
 	t.Program = trace.Program{Entry: 0x10000, DataStart: 0x20000, Contract: pick[uint32](w, abi.FirstContract, abi.RefundContract)}
+	if t.Constants.Kernel() {
+		t.Program.Contract, t.KeepScratch = abi.KernelContract, true
+	}
+	if w.InDebt() && w.chance(50) {
+		t.WriteOff = keys[user : user+1]
+	}
 	t.Image = []chain.PieceAt{{Hash: sha256.Sum256(piece)}}
 	t.Guest = chain.GuestHash(t.Program, t.Image)
 }
 
 func (w *world) announce(change func(*chain.Terms)) {
 	t := *w.Terms()
-	t.Follows, t.Image, t.KeepScratch, t.NoData = w.Amended().InForce, nil, false, false
+	t.Follows, t.Image, t.KeepScratch, t.NoData, t.WriteOff = w.Amended().InForce, nil, false, false, nil
 	change(&t)
 	m := chain.Amend{Serial: w.Amended().Serial + 1, Terms: t.Encode()}
-	m.Approvals = []chain.Approval{{Key: keys[council], Signature: chain.Signature(ed25519.Sign(secrets[keys[council]], m.ToSign(w.ID())))}}
+	m.Approvals = approve(m.ToSign(w.ID()))
 	w.offer(user, m)
 }
 
