@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -370,5 +371,35 @@ func TestAPaymentJustAfterAnOutageIsNotToldThatItsReferenceIsPruned(t *testing.T
 				t.Errorf("with a retention of %d, a payment gives %v", retention, err)
 			}
 		}
+	})
+}
+
+// A replica keeps little, and cannot reach the peer whose longer retention has given a majority the long one (bug 5020).
+func TestAReplicaDoesNotGoByWhatAPeerOnceKept(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startAgedKeeping(t, brief, brief, brief, applied.Forever, applied.Forever)
+		lead, _ := c.roles()
+		followers := slices.DeleteFunc(slices.Clone(c.members[:3]), func(m *member) bool { return m == lead })
+		short, changed := followers[0], followers[1]
+		long := applied.DefaultRetention.Span(c.genesis.Constants)
+		c.awaitFloor(short, true)
+		c.awaitReferenceBlocks(short, brief.Span(c.genesis.Constants))
+
+		changed.stop()
+		c.cut([2]*member{short, changed})
+		changed.cfg.Retention = applied.Forever
+		c.restart(changed, vfs.NewCrashableMem()) // It gets every block from the last two.
+		c.awaitReferenceBlocks(changed, long)
+		c.awaitBlocks(c.genesis.Constants.MoveLifetime)
+		if answer, err := c.submitNamed(short, "row-17"); err == nil {
+			t.Fatalf("it has searched only its own few blocks, and answers %v", answer)
+		}
+		_, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1})
+		must(t, err)
+		c.awaitReferenceBlocks(short, long)
+
+		changed.cfg.Retention = brief
+		c.restart(changed, changed.disk)
+		c.awaitReferenceBlocks(short, brief.Span(c.genesis.Constants)) // It must not go on promising what the others no longer search.
 	})
 }

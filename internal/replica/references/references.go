@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -29,9 +30,8 @@ type Index struct {
 	Replicas  int
 	Patience  time.Duration // It is how long a call waits for the peers after a start.
 
-	retentions peerRetentions // Each is that peer's own word. Only those may shorten a search.
-	reported   peerRetentions // It has those too, and for each other peer what a third has heard.
-	impatient  atomic.Bool    // A call has waited for the peers in vain.
+	retentions peerRetentions
+	impatient  atomic.Bool // A call has waited for the peers in vain.
 }
 
 // span is how many blocks up to a height this replica's history spans. That is less than the retention if this has
@@ -46,7 +46,7 @@ func (x *Index) span(height uint64) uint64 {
 }
 
 // memory is for how many blocks the ledger remembers a reference, given what some peers keep, and if the others keep so many.
-func (x *Index) memory(height uint64, peers *peerRetentions, unheard uint64) uint64 {
+func (x *Index) memory(height uint64, peers retentions, unheard uint64) uint64 {
 	return max(min(peers.ofMajority(x.Replicas, x.span(height), unheard), applied.DefaultRetention.Span(x.Constants)), x.Constants.MoveLifetime)
 }
 
@@ -54,45 +54,54 @@ func (x *Index) memory(height uint64, peers *peerRetentions, unheard uint64) uin
 // After a start it waits until no further peer's word could change that. Peers pass on what they have heard, so that takes
 // a round trip even if some are down. If it takes longer than Patience, a majority's word must do.
 func (x *Index) Remembered(ctx context.Context) (uint64, error) {
-	enough := func(peers int) bool {
+	enough := func(peers retentions) bool {
 		height := x.Applied.Height()
-		return x.memory(height, &x.reported, 0) == x.memory(height, &x.reported, math.MaxUint64) || x.impatient.Load() && peers >= x.Replicas/2
+		return x.memory(height, peers, 0) == x.memory(height, peers, math.MaxUint64) || x.impatient.Load() && len(peers) >= x.Replicas/2
 	}
-	if !enough(x.reported.heard()) {
+	peers := x.retentions.reported()
+	if !enough(peers) {
 		patient, cancel := context.WithTimeout(ctx, x.Patience)
 		defer cancel()
-		if daemon.Aside(ctx, func() error { return x.reported.count.Await(patient, enough) }) != nil {
+		if daemon.Aside(ctx, func() error { return x.retentions.current.Await(patient, enough) }) != nil {
 			x.impatient.Store(true)
 		}
-		if !enough(x.reported.heard()) {
+		if peers = x.retentions.reported(); !enough(peers) {
 			return 0, connect.NewError(connect.CodeUnavailable, errors.New("the replica has yet to hear how many blocks its peers keep"))
 		}
 	}
-	return x.memory(x.Applied.Height(), &x.reported, 0), nil
+	return x.memory(x.Applied.Height(), peers, 0), nil
 }
 
 // KeepsLess reports whether a majority is known to remember references for longer than this replica does.
 func (x *Index) KeepsLess() bool {
 	height := x.Applied.Height()
-	return x.span(height) < x.memory(height, &x.reported, 0)
+	return x.span(height) < x.memory(height, x.retentions.reported(), 0)
 }
 
 // OlderElsewhere reports whether some peer may keep blocks below this replica's floor.
+// A peer of which nobody hears can gain no older block, so the last word of it stands.
 func (x *Index) OlderElsewhere() bool {
 	floor := x.Applied.Archive.Floor()
-	own, others := x.Applied.Height()+1-floor, x.reported.all()
-	return floor > 1 && (len(others) < x.Replicas-1 || slices.ContainsFunc(others, func(r report) bool { return r.Blocks > own }))
+	own, others := x.Applied.Height()+1-floor, slices.Collect(maps.Values(x.retentions.lastReported()))
+	return floor > 1 && (len(others) < x.Replicas-1 || slices.ContainsFunc(others, func(blocks uint64) bool { return blocks > own }))
 }
 
 // Searched is how many blocks this replica must search before it says that a reference is new.
 func (x *Index) Searched(height uint64) uint64 {
-	return x.memory(height, &x.retentions, math.MaxUint64)
+	return x.memory(height, x.mayShorten(height), math.MaxUint64)
+}
+
+// mayShorten has the words that may shorten a search: each is a peer's own, and under MoveLifetime blocks old. Every search goes back
+// that far, so it finds each payment that was made since such a word was true. Age is counted in blocks, which no pause or wrong clock can hide.
+func (x *Index) mayShorten(height uint64) retentions {
+	return x.retentions.firstHand(height - min(height, x.Constants.MoveLifetime-1))
 }
 
 // Find looks in the blocks for which the ledger remembers references, up to a height that the archive has reached.
 func (x *Index) Find(sender chain.Key, reference chain.ReferenceHash, height uint64) (archive.Move, bool, error) {
-	heardAll := x.retentions.heard() == x.Replicas-1
-	m, found, err := x.Applied.Archive.MoveByReference(sender, reference, height+1-min(x.Searched(height), height))
+	peers := x.mayShorten(height)
+	heardAll := len(peers) == x.Replicas-1
+	m, found, err := x.Applied.Archive.MoveByReference(sender, reference, height+1-min(x.memory(height, peers, math.MaxUint64), height))
 	// A client gives up if every replica says "pruned". So that is said only of a retention that is known to be shorter than the majority's.
 	if below, ok := errors.AsType[archive.Pruned](err); ok && (below.Gap || !heardAll) {
 		err = unsure{below}

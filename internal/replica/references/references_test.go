@@ -28,9 +28,9 @@ func TestTheRetentionOfAMajority(t *testing.T) {
 		{5, []uint64{own, own}, own, own},
 		{5, []uint64{9, 8, 7, 1}, 7, 7},
 	} {
-		var p peerRetentions
+		p := retentions{}
 		for i, blocks := range c.heard {
-			p.hear(consensus.ID(i), blocks)
+			p[consensus.ID(i)] = blocks
 		}
 		if least, most := p.ofMajority(c.replicas, own, 0), p.ofMajority(c.replicas, own, long); least != c.least || most != c.most {
 			t.Errorf("%+v: it lies between %d and %d", c, least, most)
@@ -43,11 +43,11 @@ func TestAStartDoesNotShortenTheStatedMemoryOfReferences(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := replicatest.Genesis(t, replicatest.Constants())
 		r, kept := &Index{Applied: replicatest.Open(t, vfs.NewMem(), g), Constants: g.Constants, Replicas: 5, Patience: 4 * time.Second}, applied.DefaultRetention.Span(g.Constants)
-		r.hear(2, kept)
+		r.retentions.hear(2, answer{blocks: kept})
 		if stated, err := r.Remembered(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
 			t.Errorf("with one peer's word it gives %d, %v", stated, err)
 		}
-		time.AfterFunc(time.Second, func() { r.hear(3, kept) })
+		time.AfterFunc(time.Second, func() { r.retentions.hear(3, answer{blocks: kept}) })
 		if stated, err := r.Remembered(t.Context()); err != nil || stated != kept {
 			t.Errorf("it gives %d, %v, and every replica keeps %d blocks", stated, err, kept)
 		}
@@ -59,14 +59,28 @@ func TestTheStatedMemoryWaitsForEachPeerThatCouldChangeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := replicatest.Genesis(t, replicatest.Constants())
 		r, kept := &Index{Applied: replicatest.Open(t, vfs.NewMem(), g), Constants: g.Constants, Replicas: 5, Patience: 4 * time.Second}, applied.DefaultRetention.Span(g.Constants)
-		r.hear(2, 1)
-		r.hear(3, 1)
+		r.retentions.hear(2, answer{blocks: 1})
+		r.retentions.hear(3, answer{blocks: 1})
 		time.AfterFunc(time.Second, func() {
-			r.hear(4, kept)
-			r.hear(5, kept)
+			r.retentions.hear(4, answer{blocks: kept})
+			r.retentions.hear(5, answer{blocks: kept})
 		})
 		if stated, err := r.Remembered(t.Context()); stated != kept || err != nil {
 			t.Errorf("it gives %d blocks of %d: %v", stated, kept, err)
 		}
 	})
+}
+
+// A paused replica wakes with its peers' old words, and may get a move before it has asked them again (bug 5020).
+func TestAWordShortensNoSearchOnceTheChainHasMovedOn(t *testing.T) {
+	g := replicatest.Genesis(t, replicatest.Constants())
+	r, lifetime := &Index{Applied: replicatest.Open(t, vfs.NewMem(), g), Constants: g.Constants, Replicas: 3}, g.Constants.MoveLifetime
+	r.retentions.hear(2, answer{asked: 1000, blocks: 2 * lifetime})
+	r.retentions.hear(3, answer{asked: 1000, blocks: 2 * lifetime})
+	if searched := r.Searched(1000 + lifetime - 1); searched != 2*lifetime {
+		t.Errorf("on fresh words it searches %d blocks", searched)
+	}
+	if searched := r.Searched(1000 + lifetime); searched != applied.DefaultRetention.Span(g.Constants) {
+		t.Errorf("on old words it searches only %d blocks", searched)
+	}
 }
