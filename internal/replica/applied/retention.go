@@ -116,7 +116,7 @@ func FirstKept(l Timeline, r Retention) uint64 {
 	if l.Height() <= span {
 		return 1
 	}
-	if l.Constants().RecordEpochs > 0 { // Only the archive knows what was unpaid then; see withUnpaid.
+	if l.Constants().RecordEpochs > 0 { // Only the archive knows what was unpaid then; see needs.
 		first, _ := l.Epoch(max(l.OldestKept(), 1))
 		return min(l.Height()-span, first.OpenedAt)
 	}
@@ -145,70 +145,8 @@ func epochAt(l Timeline, height uint64) ledger.Epoch {
 	return e
 }
 
-// AllowPruningBefore lets the retention drop the blocks before a height. Until it is called, a chain drops only what
-// it had dropped before it was opened, and what keep_from names. So a migration can read the others first.
-func (a *Chain) AllowPruningBefore(height uint64) { a.pruneLimit.Store(height) }
-
-// Prune tells the archive what it need no longer keep.
-func (a *Chain) Prune() {
-	var first, least uint64
-	var forgets, mayOwe bool
-	a.Look(func(l *ledger.Ledger) {
-		mayOwe = l.KeepsDebts()
-		first, least, forgets = a.firstKept(l), min(a.KeepFrom, FirstKept(l, shortest)), l.Constants().RecordEpochs > 0
-	})
-	if forgets {
-		first = a.withUnpaid(first)
-	}
-	if mayOwe {
-		first = a.withOwed(first)
-	}
-	if a.HoldBack != nil {
-		first = a.HoldBack(first)
-	}
-	a.Archive.Prune(max(min(first, a.pruneLimit.Load()), least))
-	_, _ = a.epochBelow(a.Archive.Floor()) // This is for FirstWholeEpoch. After an error the next block tries again.
-}
-
 // FirstWholeEpoch is the first epoch whose blocks were all kept after the last block. It waits for no disk.
 func (a *Chain) FirstWholeEpoch() uint64 { return cmp.Or(a.below.Load(), new(floorEpoch)).Number + 1 }
-
-// withUnpaid goes back from a block to the opening of the oldest epoch that was unpaid before it. It is 1 if the archive cannot tell just now.
-func (a *Chain) withUnpaid(height uint64) uint64 {
-	if height <= 1 {
-		return 1
-	}
-	b, err := a.Archive.Block(height)
-	if err != nil {
-		return 1
-	}
-	oldest := max(b.Outcome.Progress.Paid, b.Recorded) + 1
-	for _, e := range b.Entries {
-		if page, ok := e.Move.(chain.PayPage); ok {
-			oldest = min(oldest, page.Epoch)
-		}
-	}
-	e, err := a.Epoch(oldest)
-	if err != nil {
-		return 1
-	}
-	return min(e.OpenedAt, height)
-}
-
-// withOwed goes back from a block to the opening of the oldest epoch that had a debt in it, since a debt's payout is described by its withdrawal.
-func (a *Chain) withOwed(height uint64) uint64 {
-	b, err := a.Archive.Block(height)
-	if err != nil {
-		return 1
-	} else if b.Outcome.Debts.Oldest == 0 {
-		return height
-	}
-	e, err := a.Epoch(b.Outcome.Debts.Oldest)
-	if err != nil {
-		return 1
-	}
-	return e.OpenedAt
-}
 
 // floorEpoch is the epoch that was open in the block below a floor.
 type floorEpoch struct {
