@@ -115,6 +115,10 @@ func TestAReplicaThatStartsKnowsWhatAnAbsentOneKeeps(t *testing.T) {
 				t.Errorf("the cursor %s is answered only %v", cursor, err)
 			}
 		}
+		// A watcher takes the bounds of an application's feed from that of a key with no account (bug 5042).
+		if feed, err := once(short).Feed(c.ctx, &api.FeedRequest{Key: account(99_999).String()}); !feed.GetOlderElsewhere() {
+			t.Errorf("for a key with no account it does not say that another keeps more: %v", err)
+		}
 		for m, want := range map[*member]bool{short: true, c.members[1]: false} {
 			feed, err := c.dial(m).Feed(c.ctx, &api.FeedRequest{Key: account(1).String()})
 			must(t, err)

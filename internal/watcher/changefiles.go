@@ -1,6 +1,7 @@
 package watcher
 
 import (
+	"bytes"
 	"io/fs"
 	"math"
 	"path/filepath"
@@ -72,6 +73,26 @@ func decodeChange(r *wire.Reader) change {
 // otherInbox reports whether two roots are both known, and differ. Other messages can lead to the same end, and changes go by their order.
 func otherInbox(a, b chain.Hash) bool {
 	return a != chain.Hash{} && b != chain.Hash{} && [inboxBytes]byte(a[:]) != [inboxBytes]byte(b[:])
+}
+
+// holdsChanges reports whether a sound copy of an epoch's changes is stored, with every entry of an encoding. It may have more: an execution that
+// begins within a span, as after each restart, makes no list for it, and must not take the place of one that saw the whole span.
+func (f verdictFiles) holdsChanges(epoch uint64, encoded []byte) bool {
+	const countSize = changeSize - inboxBytes
+	section, err := f.readSection(epoch, 0)
+	if err != nil || !bytes.Equal(section[countSize:changeSize], encoded[countSize:changeSize]) {
+		return false
+	}
+	count, wanted := int(wire.NewReader(section).U32()), encoded[changeSize:]
+	for at := changeSize; at <= count*changeSize; at += changeSize {
+		if at%sectionStatuses == 0 {
+			if section, err = f.readSection(epoch, uint32(at/sectionStatuses)); err != nil {
+				return false
+			}
+		}
+		wanted = bytes.TrimPrefix(wanted, section[at%sectionStatuses:][:changeSize])
+	}
+	return len(wanted) == 0
 }
 
 // readChanges returns one account's changes in an epoch, in their order. The inbox's root may be zero, if it is not known.

@@ -28,7 +28,7 @@ const (
 func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
 	w.sections = checkedSections{}
 	feed, err := w.judgedFeed(ctx, r)
-	if connect.CodeOf(err) == connect.CodeDataLoss && r.Cursor == "" {
+	if connect.CodeOf(err) == connect.CodeDataLoss && r.Cursor == "" && !r.NewestFirst {
 		feed, err = w.feedFromOwnFloor(ctx, r, err)
 	}
 	if err == nil && !r.NewestFirst {
@@ -151,7 +151,7 @@ func errBusy() error {
 
 // addVerdicts gives a feed's events their verdicts. A program reads oldest first, and credits what
 // it is given. So that feed is cut short before the first event that cannot be judged, and no cursor
-// that it hands out lies beyond one. People read newest first, and are better served by a gap.
+// that it hands out lies beyond one. People read newest first, and see which events lack a verdict.
 func addVerdicts(feed *api.FeedResponse, account chain.Key, newestFirst bool, verdictOn func(*api.MessageID) (*api.VerdictResponse, error)) error {
 	for i, e := range feed.Events {
 		if !e.Unjudged() {

@@ -55,10 +55,9 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 	done, numbers := 0, map[*api.Event]uint16{}
 	for n := range w.epochsToRead(ctx, v, account, feed.Events, first, last, direction) {
 		changes, err := w.feedChangesIn(ctx, v, n, account, feed.Asset != nil)
-		// People read newest first, and are better served by a gap.
-		if blocked := err != nil && !r.NewestFirst; blocked && n == first {
+		if err != nil && n == first {
 			return err
-		} else if blocked || done == feedEpochs {
+		} else if err != nil || done == feedEpochs {
 			boundary, err := w.closeOf(ctx, v, min(n, n-uint64(direction)))
 			if err != nil {
 				return errBusy()

@@ -85,8 +85,12 @@ func (p *process) keepCheckingHistories(ctx context.Context, ledger *client.Clie
 		cursor, winners = *stored, p.checkpoint.readWinners()
 	}
 	check := func(p past, ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
-		if said.Span == "" { // Votes have settled it, and they confirm no history.
-			return p.execute(ctx, start, said)
+		if said.Span == "" { // Votes have settled it, and they confirm no history. The auditor has stored its verdicts.
+			e, err := p.run(ctx, start, said, spanLists{})
+			if err != nil {
+				return nil, err
+			}
+			return e.closed().end, nil
 		}
 		h, err := p.historyOf(ctx, start, said)
 		switch {

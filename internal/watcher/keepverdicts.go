@@ -61,7 +61,14 @@ func (v epochVerdicts) writeTo(files verdictFiles, epoch uint64) error {
 		return files.write(epoch, data)
 	}
 	if v.traced {
-		if err := write(files.ofChanges(), encodeChanges(v.inbox, v.changes)); err != nil {
+		changes := encodeChanges(v.inbox, v.changes)
+		var err error
+		if epoch%spanLengths[len(spanLengths)-1] == 0 && files.ofChanges().holdsChanges(epoch, changes) {
+			err = files.ofChanges().sync(epoch, v.bundled)
+		} else {
+			err = write(files.ofChanges(), changes)
+		}
+		if err != nil {
 			return err
 		}
 	}

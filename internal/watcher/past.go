@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-	"weak"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -148,14 +147,13 @@ func (p past) readEpoch(ctx context.Context, said *api.Epoch, take func(*chain.B
 	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
 }
 
-// execute executes an epoch from its blocks, and keeps its verdicts.
-func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
-	var e *executor
+// run executes an epoch from its blocks, and stores nothing.
+func (p past) run(ctx context.Context, start *machine.State, said *api.Epoch, lists spanLists) (e *executor, _ error) {
 	last, err := p.readEpoch(ctx, said, func(b *chain.Block) (err error) {
 		if e == nil {
 			e, err = newExecutor(ctx, p.rulebook(), b.Outcome.Amended.InForce, epoch{number: said.Number - 1, end: start})
 			if err == nil {
-				e.lists = p.takeLists(start)
+				e.lists = lists
 			}
 		}
 		if err == nil && len(b.Outcome.Messages) > 0 {
@@ -168,11 +166,17 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 	if err == nil {
 		err = e.finish(ctx, last)
 	}
+	return e, err
+}
+
+// execute executes an epoch from its blocks, and keeps its verdicts.
+func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
+	e, err := p.run(ctx, start, said, p.carried.take(start))
 	if err != nil {
 		return nil, err
 	}
 	closed := e.closed()
-	p.carried.Store(&carriedLists{weak.Make(closed.end), e.lists})
+	p.carried.put(closed.end, e.lists)
 	p.noteMishandled(closed) // These two come first, so that no checkpoint is written ahead of what they find.
 	p.checkClosed(closed)
 	p.keepEpoch(closed)

@@ -89,7 +89,7 @@ type process struct {
 	accounts     atomic.Pointer[[]chain.Account] // A provider's are set before its first view.
 	lastLoss     wait.Latest[uint64]             // This is the newest epoch that did not repay it, or 0.
 	mending      mending
-	carried      atomic.Pointer[carriedLists]
+	carried      carriedLists
 	quotes       atomic.Uint64
 }
 

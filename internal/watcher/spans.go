@@ -3,6 +3,8 @@ package watcher
 import (
 	"context"
 	"iter"
+	"maps"
+	"sync"
 	"weak"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -63,17 +65,28 @@ func (s *spanLists) add(e *epoch, lastTurn uint32) {
 }
 
 // carriedLists hands the lists on from the executor of one old epoch to that of the next, which starts from its end.
+// The auditor and the mender may both be under way. It is safe for concurrent use.
 type carriedLists struct {
-	end   weak.Pointer[machine.State]
-	lists spanLists
+	mu    sync.Mutex
+	byEnd map[weak.Pointer[machine.State]]spanLists
 }
 
-// takeLists gives the lists to one executor at most, since it changes them in place.
-func (p *process) takeLists(start *machine.State) spanLists {
-	if c := p.carried.Load(); c != nil && c.end.Value() == start && p.carried.CompareAndSwap(c, nil) {
-		return c.lists
+func (c *carriedLists) put(end *machine.State, lists spanLists) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byEnd == nil {
+		c.byEnd = map[weak.Pointer[machine.State]]spanLists{}
 	}
-	return spanLists{}
+	maps.DeleteFunc(c.byEnd, func(end weak.Pointer[machine.State], _ spanLists) bool { return end.Value() == nil })
+	c.byEnd[weak.Make(end)] = lists
+}
+
+// take gives the lists to one executor at most, since it changes them in place.
+func (c *carriedLists) take(start *machine.State) spanLists {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer delete(c.byEnd, weak.Make(start))
+	return c.byEnd[weak.Make(start)]
 }
 
 // epochsToRead yields the epochs from first to last, in a direction of 1 or -1. It leaves out those that

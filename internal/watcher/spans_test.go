@@ -55,7 +55,7 @@ func (a archivedWorld) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestOnePageOfAFeedSpansAllTheEpochsThatLeftItsAccountAlone(t *testing.T) { // bug 3120
 	const epochs = 300
 	paying := []uint64{16, 33}
-	dirs := []string{t.TempDir(), t.TempDir()}
+	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // The client's probes end.
 		w := newWorldOf(t, guest.Kernel(), withKernel)
@@ -104,6 +104,27 @@ func TestOnePageOfAFeedSpansAllTheEpochsThatLeftItsAccountAlone(t *testing.T) { 
 		wiped, cursor := newProvider(dirs[1]), &audit.Cursor{End: w.start}
 		for cursor.Epoch < epochs {
 			w.must(past{wiped, ledger}.advance(t.Context(), cursor, view{}))
+		}
+
+		// Neither the check of histories nor a restart, which both begin within spans, may take the lists away (bug 5043).
+		running.unwritten.Flush(time.Hour)
+		again := &audit.Cursor{End: w.start}
+		for again.Epoch < epochs {
+			running.carried.take(again.End)
+			w.must(past{running, ledger}.advance(t.Context(), again, running.current()))
+		}
+
+		// This one has yet to execute the epochs that paid Bob (bug 5040).
+		behind := watcher{process: newProvider(dirs[2]), feeds: ledger}
+		behind.keepEpoch(s.executor.closed())
+		for request, pages := (&api.FeedRequest{NewestFirst: true}), 0; ; pages++ {
+			page := &api.FeedResponse{Height: w.ledger.Height(), Floor: 1, Cursor: "0"}
+			if err := behind.addChanges(t.Context(), running.current(), request, 1, page); err != nil && pages > 0 {
+				break
+			} else if err != nil || !page.More || pages > 0 {
+				t.Fatalf("page %d of a watcher that lacks Bob's payments is %v, with the error %v", pages, page, err)
+			}
+			request.Cursor = page.Cursor
 		}
 
 		for name, p := range map[string]*process{"running": running, "wiped": wiped} {

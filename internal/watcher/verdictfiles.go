@@ -129,6 +129,15 @@ func (f verdictFiles) writeTo(disk vfs.FS, epoch uint64, statuses []byte) error 
 	})
 }
 
+// sync is for an epoch that can be read already. The try that wrote it may have ended before it would survive a power cut.
+func (f verdictFiles) sync(epoch uint64, bundled bool) error {
+	path := f.path(epoch)
+	if bundled {
+		path = f.bundlePath(epoch)
+	}
+	return f.change(f.env.Disk(), path, func(vfs.File) error { return nil })
+}
+
 // change has a function write to a file, which need not exist, and then syncs that.
 func (f verdictFiles) change(disk vfs.FS, path string, write func(vfs.File) error) error {
 	if err := disk.MkdirAll(f.dir, 0o755); err != nil {

@@ -109,6 +109,9 @@ export async function shareFloor(feed: FeedResponse, pages: FeedResponse[], stat
     if (highest + referenceBlocks <= height + 1n) feed.floor = highest;
   }
   for (const page of [feed, ...pages]) page.events = page.events.filter((e) => position(e.cursor) >> 32n >= feed.floor);
+  const below = String(feed.floor - 1n);
+  // A page that ends before the others begin must not give a cursor from which they cannot go on.
+  for (const page of [feed, ...pages]) if (feed.floor > 1n && position(page.cursor) < position(below)) page.cursor = below;
 }
 
 /**

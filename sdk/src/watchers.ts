@@ -69,6 +69,7 @@ export class Watchers {
   async feed(query: FeedQuery, options: CallOptions): Promise<FeedResponse> {
     const feed = await this.#client.ledger.feed(query, options);
     if (feed.customGuest && this.#watchers.length > 0) {
+      const given = feed.cursor;
       const same = { ...query, cursor: query.cursor || (query.newestFirst ? String(feed.height) : '') };
       const asked = this.feeds.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
       try {
@@ -76,11 +77,11 @@ export class Watchers {
         for (const page of pages) checkAsset(query, page);
         if (!same.cursor) await shareFloor(feed, pages, () => this.#client.ledger.status({}, options));
         const page = addChanges(feed, same, pages);
-        if (query.newestFirst || page.cursor === feed.cursor) return page;
-        const cursor = await this.#vouchFor(page.cursor, feed.cursor, options);
+        if (query.newestFirst || page.cursor === given) return page;
+        const cursor = await this.#vouchFor(page.cursor, given, options);
         return { ...page, cursor, resume: cursor };
       } catch (error) {
-        if (!query.newestFirst) throw explainUndone(error);
+        throw explainUndone(error); // The ledger's page lacks what applications did, so it cannot stand in.
       }
     }
     return judge(feed, query, async (move) => {

@@ -4,6 +4,7 @@ import { test } from 'node:test';
 import { create, toBinary } from '@bufbuild/protobuf';
 import { Client, EventKind, FeedResponseSchema } from '@kestrel-bridge/client';
 import { addChanges } from '../dist/feed.js';
+import { chain, clientOf, constants, failure } from './fake.js';
 
 const payment = { cursor: '3-0', kind: EventKind.PAYMENT, move: {}, received: 5n, sent: 0n };
 const call = { cursor: '4-0', kind: EventKind.OTHER, move: { message: { epoch: 1n } }, received: 0n, sent: 0n };
@@ -50,4 +51,21 @@ test('the watchers must agree on the cursor of an adjustment', () => {
   const honest = page('9', spent, gift);
   assert.equal(addChanges(ledger, { cursor: '' }, [honest, honest]).events[2].cursor, gift.cursor);
   assert.throws(() => addChanges(ledger, { cursor: '' }, [honest, page('9', spent, { ...gift, resume: '8-0-80-7' })]), /disagree/);
+});
+
+test('it gives no page without what applications paid, in either direction (bug 5041)', async () => {
+  const Feed = (_, port) => (port === 3 ? failure('unavailable', 503) : { height: 9n, cursor: '9', customGuest: true });
+  const client = clientOf({ Feed }, { watchers: ['127.0.0.1:2', '127.0.0.1:3'] });
+  for (const newestFirst of [false, true]) await assert.rejects(client.feed({ key: '', newestFirst }), /unavailable/);
+});
+
+test('a page that ends below a watcher’s floor goes on from that floor (bug 5360)', async () => {
+  const Feed = (_, port) =>
+    port === 1
+      ? { height: 1000n, floor: 300n, cursor: '305-0-7-0', more: true, customGuest: true, events: [{ ...payment, cursor: '305-0-7-0' }] }
+      : { height: 1000n, floor: 400n, cursor: '1000' };
+  const Status = () => ({ chain, head: chain, constants, height: 1000n, referenceBlocks: 100n });
+  const History = ({ at }) => ({ cursor: `${at}-4294967295-8-0` });
+  const { events, floor, cursor, more } = await clientOf({ Feed, Status, History }, { watchers: ['127.0.0.1:2'] }).feed({ key: '' });
+  assert.deepEqual([events, floor, cursor, more], [[], 400n, '399-4294967295-8-0', true]);
 });

@@ -217,7 +217,7 @@ test('gives no sum for an unstake of the whole stake (bug 2423)', () => {
 test('leaves an older page that a restore has undone (bug 2644)', async () => {
   const event = (id) => ({ move: { id, kind: 'pay' } });
   const client = { feed: async ({ cursor }) => ({ events: [event(cursor ? 'lost' : 'newest')], more: true, cursor: '50-0' }) };
-  client.ledger = { withdrawals: async () => ({ withdrawals: [] }) };
+  client.ledger = { withdrawals: async () => ({ withdrawals: [] }), feed: (query) => client.feed(query) };
   const history = new page.History(client, key.address);
   const shownAt = async (head) => (await history.refresh(head), history.page?.items[0].move.id);
   await shownAt('a');
@@ -226,4 +226,18 @@ test('leaves an older page that a restore has undone (bug 2644)', async () => {
   const aboveTheHead = new ConnectError('no such cursor', Code.InvalidArgument);
   client.feed = async ({ cursor }) => (cursor ? Promise.reject(aboveTheHead) : { events: [event('kept')] });
   assert.deepEqual([await shownAt('b'), await shownAt('b')], [undefined, 'kept']);
+});
+
+test('says so if its history lacks what applications did (bug 5041)', async () => {
+  const feed = { events: [{ move: { id: 'saved', kind: 'pay' } }], customGuest: true };
+  const client = { feed: () => Promise.reject(new Error('a watcher is down')), ledger: { feed: async () => feed } };
+  const history = new page.History(client, key.address);
+  await history.refresh('a');
+  assert.deepEqual([history.page.items.length, history.page.partial], [1, true]);
+  const shown = (state) => JSON.stringify(page.activity(key.address, { items: [], ...state }, { entries: [] }));
+  assert.match(shown({ partial: true }), /may be missing/);
+  assert.match(shown({ older: '5' }), /Older/);
+  client.feed = client.ledger.feed;
+  await history.refresh('b');
+  assert.equal(history.page.partial, false);
 });

@@ -30,6 +30,8 @@ export interface Page {
   newer: boolean;
   /** The cursor of the page after it, if there is one. */
   older?: string;
+  /** Whether it lacks what applications have done to the account, which only watchers know. */
+  partial: boolean;
 }
 
 export class History {
@@ -41,6 +43,7 @@ export class History {
     private readonly client: Client,
     private readonly key: string,
     private readonly asset?: Denomination,
+    private readonly hasWatchers = true,
   ) {}
 
   turn(older: boolean) {
@@ -57,8 +60,14 @@ export class History {
   async refresh(head: string, last?: Entry): Promise<boolean> {
     const cursor = this.#cursors.at(-1);
     if (this.page && `${head} ${cursor}` === this.#shown) return false;
+    const query = { key: this.key, asset: this.asset?.id, cursor, limit: PAGE_EVENTS, newestFirst: true };
+    let watched = this.hasWatchers;
     const feed = await this.client
-      .feed({ key: this.key, asset: this.asset?.id, cursor, limit: PAGE_EVENTS, newestFirst: true })
+      .feed(query)
+      .catch(() => {
+        watched = false;
+        return this.client.ledger.feed(query);
+      })
       .catch((error) => {
         if (!cursor || !(error instanceof UndoneError || error?.code === Code.InvalidArgument)) throw error;
       });
@@ -77,7 +86,13 @@ export class History {
       const change = ['call', 'adjustment'].includes(plainKind(move.kind)) ? receivedOf(e) - sentOf(e) : undefined;
       items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict, change, appCall: e.appCall });
     }
-    this.page = { height: feed.height, items: [...items.values()], newer: Boolean(cursor), older: feed.more ? feed.cursor : undefined };
+    this.page = {
+      height: feed.height,
+      items: [...items.values()],
+      newer: Boolean(cursor),
+      older: feed.more ? feed.cursor : undefined,
+      partial: feed.customGuest && !watched,
+    };
     this.#shown = `${head} ${cursor}`;
     return true;
   }

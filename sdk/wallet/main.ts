@@ -99,7 +99,7 @@ class Wallet {
         return id === asset?.id ? this.#askAlarms(status) : this.#gatherAlarms(status, id);
       },
     );
-    this.#history = new History(this.client, key.address, asset);
+    this.#history = new History(this.client, key.address, asset, nodes.watchers.length > 0);
     this.#payouts = new PayoutWatch(this.client, () => this.#ledgerBell.ring?.());
     this.#form = new Form(this.client, key.address, (request) => this.#start(key, request), asset);
     this.#callForm = new CallForm(this.client, key.address, (request) => this.#start(key, request), asset);

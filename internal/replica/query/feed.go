@@ -50,7 +50,7 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	}
 	answer := &api.FeedResponse{
 		Height: blocks.head, Era: blocks.eraAt(blocks.head), Stretches: blocks.stretches(), CustomGuest: q.Applied.HadCustomGuest(),
-		Floor: floor, OlderElsewhere: account.exists && q.References.OlderElsewhere(), Asset: api.NewDenomination(account.asset),
+		Floor: floor, OlderElsewhere: q.References.OlderElsewhere(), Asset: api.NewDenomination(account.asset),
 	}
 	end, err := blocks.endOf(blocks.head)
 	if answer.EndAt(end); err != nil || !account.exists {

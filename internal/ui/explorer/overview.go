@@ -119,6 +119,7 @@ type found struct {
 	// Verdicts has, by id, what a watcher that serves the page knows of those that are not settled.
 	Verdicts  map[string]apiJSON `json:"verdicts"`
 	Feed      apiJSON            `json:"feed"`       // its last events
+	FeedLacks bool               `json:"feed_lacks"` // They lack what calls did to it, which only a watcher knows.
 	InKestrel apiJSON            `json:"in_kestrel"` // its balance, if a watcher serves the page
 
 	UnsavedAt uint64 `json:"unsaved_at,omitempty,string"` // no block up to this one holds a move with that id
@@ -183,16 +184,17 @@ func (e *Explorer) verdicts(ctx context.Context, list []*api.Withdrawal) map[str
 }
 
 // feed has verdicts if a watcher serves the page, and can answer at once.
-func (e *Explorer) feed(ctx context.Context, a *api.Account) (*api.FeedResponse, error) {
+func (e *Explorer) feed(ctx context.Context, a *api.Account) (_ *api.FeedResponse, lacksCalls bool, _ error) {
 	request := &api.FeedRequest{Key: a.Key, Asset: a.Asset.GetId(), Limit: recentEvents, NewestFirst: true}
 	if e.Watcher != nil {
 		brief, cancel := context.WithTimeout(ctx, patience/4)
 		defer cancel()
 		if answer, err := e.Watcher.Feed(brief, request); err == nil {
-			return answer, nil
+			return answer, false, nil
 		}
 	}
-	return e.Ledger.Feed(ctx, request)
+	answer, err := e.Ledger.Feed(ctx, request)
+	return answer, answer.GetCustomGuest(), err
 }
 
 func (e *Explorer) account(ctx context.Context, read func() (*api.AccountResponse, error)) (found, error) {
@@ -208,8 +210,8 @@ func (e *Explorer) account(ctx context.Context, read func() (*api.AccountRespons
 	if err != nil {
 		return found{}, err
 	}
-	feed, err := e.feed(ctx, answer.Account)
-	f := found{Account: apiJSON{answer.Account}, Withdrawals: apiJSON{list}, Feed: apiJSON{feed}, Verdicts: e.verdicts(ctx, list.Withdrawals)}
+	feed, lacks, err := e.feed(ctx, answer.Account)
+	f := found{Account: apiJSON{answer.Account}, Withdrawals: apiJSON{list}, Feed: apiJSON{feed}, FeedLacks: lacks, Verdicts: e.verdicts(ctx, list.Withdrawals)}
 	for _, purse := range answer.Purses {
 		f.Purses = append(f.Purses, apiJSON{purse})
 	}

@@ -91,6 +91,9 @@ func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page 
 		if err := w.shareFloor(ctx, page, pages); err != nil {
 			return err
 		}
+		if below := (api.Position{Height: page.Floor - 1, Index: api.EndOfBlock}); page.Floor > 1 && end.Compare(below) < 0 {
+			end, page.Cursor, page.More = below, below.Cursor(), true // The ledger's page has ended before the watchers' begin.
+		}
 	}
 	after := api.PositionOf(request.Cursor)
 	if page.More && end.Compare(after) <= 0 {

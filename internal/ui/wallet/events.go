@@ -18,15 +18,18 @@ func (w *Wallet) Events(ctx context.Context, app chain.AppID, cursor string, fol
 	if _, err := w.application(ctx, app); err != nil {
 		return err
 	}
+	var partial error
 	for listed, answered := 0, false; ; {
 		page, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.FeedResponse, error) {
 			return watcher.Feed(ctx, &api.FeedRequest{App: app.String(), Cursor: cursor})
 		})
 		switch {
 		case follow && ctx.Err() != nil:
-			return nil
+			return partial
 		case err != nil && (!follow || !answered || client.EndsFeed(err)):
 			return err
+		case err == nil && cursor == "" && page.OlderElsewhere:
+			partial = &PartialError{page.Floor}
 		case err == nil && cursor == "" && page.Floor > 1:
 			w.note("The blocks before %d have been pruned.", page.Floor)
 		}
@@ -41,6 +44,8 @@ func (w *Wallet) Events(ctx context.Context, app chain.AppID, cursor string, fol
 		}
 		switch {
 		case page.GetMore():
+		case err == nil && partial != nil:
+			return partial
 		case follow:
 			wait.For(ctx, followPause)
 		default:

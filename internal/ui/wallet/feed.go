@@ -32,7 +32,7 @@ const followPause = 500 * time.Millisecond
 type PartialError struct{ Floor uint64 }
 
 func (e *PartialError) Error() string {
-	return fmt.Sprintf("the list lacks what came before block %d, and a replica that may keep that was not heard; ask again when it is back, or use kestrel feed --after", e.Floor)
+	return fmt.Sprintf("the list lacks what came before block %d, and a replica that may keep that was not heard; ask again when it is back, or name where to begin with --after", e.Floor)
 }
 
 // ExitCode tells a script that the answer is not known.

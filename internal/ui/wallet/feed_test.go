@@ -36,6 +36,51 @@ func (l onePage) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, err
 	return l.page, nil
 }
 
+func (l onePage) History(_ context.Context, r *api.HistoryRequest) (*api.HistoryResponse, error) {
+	return &api.HistoryResponse{Height: l.page.Height, Cursor: api.BlockTag{Time: 8}.Cursor(api.Position{Height: r.GetAt(), Index: api.EndOfBlock})}, nil
+}
+
+func (l onePage) Application(context.Context, *api.ApplicationRequest) (*api.ApplicationResponse, error) {
+	return &api.ApplicationResponse{Height: l.page.Height, Application: &api.Application{Number: 1}}, nil
+}
+
+// watchedBy is a wallet whose ledger and watcher each have one page.
+func watchedBy(t *testing.T, ofLedger, ofWatcher *api.FeedResponse) *Wallet {
+	needs.RealClock(t)
+	feed := func(context.Context, *api.FeedRequest) (*api.FeedResponse, error) { return ofWatcher, nil }
+	mux := http.NewServeMux()
+	mux.Handle(api.NewLedgerHandler(onePage{page: ofLedger}))
+	mux.Handle(api.WatcherFeedProcedure, connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	ledger, err := client.Dial([]string{server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ledger.Close)
+	return &Wallet{Ledger: ledger, Watchers: []*client.Watcher{client.DialWatcher(server.URL)}, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
+}
+
+// Bug 5042.
+func TestAnApplicationsEventsThatMayBeCutShortAreNoSuccess(t *testing.T) {
+	for _, elsewhere := range []bool{false, true} {
+		page := &api.FeedResponse{Cursor: "9", Floor: 5, OlderElsewhere: elsewhere}
+		err := watchedBy(t, page, page).Events(t.Context(), chain.AppID{1}, "", false)
+		if _, partial := errors.AsType[*PartialError](err); partial != elsewhere || !partial && err != nil {
+			t.Errorf("older elsewhere is %t, and it ends with %v", elsewhere, err)
+		}
+	}
+}
+
+// Bug 5360.
+func TestAPageThatEndsBelowAWatchersFloorGoesOnFromThatFloor(t *testing.T) {
+	page := &api.FeedResponse{Height: 1000, Cursor: "305-0-7-0", More: true, Floor: 300, Events: []*api.Event{{Cursor: "305-0-7-0"}}}
+	err := watchedBy(t, page, &api.FeedResponse{Cursor: "1000", Floor: 400}).addChanges(t.Context(), new(api.FeedRequest), page)
+	if err != nil || len(page.Events) > 0 || !page.More || page.Cursor != "399-4294967295-8-0" {
+		t.Errorf("it gives %v and %v", page, err)
+	}
+}
+
 // listPage lists that feed, with a watcher that has lost every verdict.
 func listPage(t *testing.T, page *api.FeedResponse, after string, style FeedStyle) (lines int, _ error) {
 	needs.RealClock(t)
@@ -89,23 +134,10 @@ func TestAScriptGetsANewCursorBeforeItsOwnIsPruned(t *testing.T) {
 
 // Bug 2364.
 func TestAWatcherWhoseReplicaHasPrunedMoreIsNoLiar(t *testing.T) {
-	needs.RealClock(t)
 	for floor, honest := range map[uint64]bool{309: true, 990: false} {
 		deposit := &api.Event{Cursor: api.Position{Height: floor - 1}.Cursor(), Move: &api.Move{Message: new(api.MessageID)}}
 		page := &api.FeedResponse{Height: 1000, Cursor: "1000", Floor: 300, Events: []*api.Event{deposit}}
-		feed := func(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
-			return &api.FeedResponse{Cursor: "1000", Floor: floor}, nil
-		}
-		mux := http.NewServeMux()
-		mux.Handle(api.NewLedgerHandler(onePage{page: page}))
-		mux.Handle(api.WatcherFeedProcedure, connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
-		server := httptest.NewServer(mux)
-		t.Cleanup(server.Close)
-		ledger, err := client.Dial([]string{server.URL})
-		if err != nil {
-			t.Fatal(err)
-		}
-		w := Wallet{Ledger: ledger, Watchers: []*client.Watcher{client.DialWatcher(server.URL)}, Timeout: time.Minute}
+		w := watchedBy(t, page, &api.FeedResponse{Cursor: "1000", Floor: floor})
 		if err := w.addChanges(t.Context(), new(api.FeedRequest), page); (err == nil) != honest {
 			t.Errorf("its floor is %d, and the error is %v", floor, err)
 		}

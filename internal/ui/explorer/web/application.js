@@ -14,8 +14,8 @@ export function applicationCards({ application: app, holdings, emissions }) {
     ]), h('p.note', 'Nobody has vetted it. It can lose what it holds, and what a caller lets it take.',
       !holdings && ' The page of a watcher shows its money and its events.')),
     emissions && card('Its events',
-      h('p', emissions.events.length ? 'These are its own claims, and move no money. The newest come first.' : 'None is found.',
-        emissions.more && ' kestrel app events lists them all.'),
+      h('p', emissions.events.length ? 'These are its own claims, and move no money. The newest come first.' : emissions.more ? 'The newest blocks have none.' : 'None is found.',
+        emissions.more ? ' kestrel app events lists them all.' : emissions.floor > 1 && ` The blocks before ${number(emissions.floor)} have been pruned.`),
       h('ul.rows.events', emissions.events.map(({ at, app_call: call }) => h('li', h('a.row', { href: `#/find/${call.caller}` },
         h('b', `Account ${number(call.caller)}`), h('span.grow', call.events_lost ? 'not kept' : eventLines(call.events)), clock(at.time)))))),
   ];

@@ -141,7 +141,17 @@ function standing(w, verdict) {
   return [`Expected at ${clock(w.expected.time)}${verdict ? '' : ', if the account held that much'}`, stage];
 }
 
-function account({ account, purses, withdrawals: { withdrawals, more, floor }, verdicts, feed, voters, in_kestrel: inKestrel }) {
+// It says "all" or "nothing" only of a list that is whole.
+function describeFeed({ events, more, floor }, lacks) {
+  const whole = !more && !lacks && floor <= 1;
+  return [
+    events.length ? (whole ? 'All that has touched the account, newest first.' : 'The newest come first.') : whole ? 'Nothing has touched it.' : 'No event is listed here.',
+    more ? ' There may be older ones, which kestrel feed lists.' : floor > 1 && ` The blocks before ${number(floor)} have been pruned.`,
+    lacks && ' Payments by applications are missing, since no watcher has told of them.',
+  ];
+}
+
+function account({ account, purses, withdrawals: { withdrawals, more, floor }, verdicts, feed, feed_lacks: lacks, voters, in_kestrel: inKestrel }) {
   const inWhat = purses ? ' in dollars' : '';
   const held = of => amountIn(account.asset, heldOf(of));
   const unsettled = withdrawals.filter(w => !w.settled && !w.sale);
@@ -176,8 +186,7 @@ function account({ account, purses, withdrawals: { withdrawals, more, floor }, v
       h('b', purse.asset.symbol), h('span.grow', `${sumOf(purse)} on the ledger`), `Account ${number(purse.index)}`))))),
     voters && card('Its seat', seatRows(voters)),
     card(`History${inWhat}`,
-      h('p', feed.events.length ? 'All that has touched the account, newest first.' : 'Nothing has touched it.',
-        feed.more ? ` These are the last ${feed.events.length}, and kestrel feed lists the rest.` : feed.floor > 1 && ` The blocks before ${number(feed.floor)} have been pruned.`),
+      h('p', describeFeed(feed, lacks)),
       h('ul.rows.events', feed.events.map(e => event(e, account.key)))),
   ];
 }
