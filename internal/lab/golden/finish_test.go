@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/witness"
 )
 
 // running is a stored cluster that today's program runs, on real processes.
@@ -56,8 +57,10 @@ func open(t *testing.T, s Stored, program string) *running {
 	t.Cleanup(ports.Release)
 	settings, err := filepath.Glob(s.Path("cluster/*/config.toml"))
 	must(t, err)
+	lists, err := filepath.Glob(s.Path("cluster/*/credentials", witness.ListFile))
+	must(t, err)
 	moved := map[string]string{}
-	for _, path := range append(settings, s.Path("cluster/cluster.json")) {
+	for _, path := range slices.Concat(settings, lists, []string{s.Path("cluster/cluster.json")}) {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		must(t, os.WriteFile(path, regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllFunc(text, func(addr []byte) []byte {

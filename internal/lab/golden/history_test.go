@@ -34,6 +34,9 @@ func TestGoldenCursorsAndReceiptsKnowTheirHistory(t *testing.T) {
 			if release.Name == BuiltInOfEdition4.Name { // It lost another in a restore from a backup.
 				refusals["lost.resume"], refusals["lost.cursor"], exits["lost"] = "undone: ", "", 1
 			}
+			if release == Default { // Its receipts name their history.
+				exits["balance"] = 0
+			}
 			for file, want := range refusals {
 				if said, err := feedAfter(file); err == nil || !strings.Contains(said, want) || !strings.Contains(said, "cursor") {
 					t.Errorf("after %s comes %v:\n%s", file, err, said)
