@@ -197,6 +197,7 @@ func (c *Client) PayoutAtFee(ctx context.Context, signer crypto.Signer, rows []P
 	}
 	a.tip = 0
 	p := &payout{client: c, signer: signer, memory: c.Memory(a.status), auction: a, movedAt: time.Now(), onProgress: onProgress, opening: map[chain.Key]chan struct{}{}}
+	p.turn, p.lifetime = make(chan struct{}, 1), time.Duration(a.constants.MoveLifetime/2+1)*time.Duration(a.constants.BlockTime)
 	// Two blocks' worth are on their way, so that every block is full and no call waits for long.
 	size := int(min(a.constants.BlockMoves, api.MaxBatch))
 	calls, ctx := errgroup.WithContext(ctx)
@@ -223,15 +224,24 @@ type payout struct {
 	memory     *Memory
 	onProgress func(int)
 
-	mu      sync.Mutex // It is held while signing too, since a signer need not be safe for concurrent use.
+	lifetime time.Duration // how long an order lasts
+
+	turn chan struct{} // A batch fills it while it signs, since a signer need not be safe for concurrent use.
+	// unsigned is why a signature has failed. No batch asks for another, since a module locks after a few wrong PINs.
+	unsigned error
+
+	mu      sync.Mutex
 	auction *auction
 	movedAt time.Time // A row last had its result then, or the tip was last considered.
 	// opening has each recipient who had no account. The channel is closed once the row that opens it has its result.
 	opening map[chain.Key]chan struct{}
 	done    int
-	// unsigned is why a signature has failed. No batch asks for another, since a module locks after a few wrong PINs.
-	unsigned error
+	// signedLate says that rows have expired after slow signing, and that none has had a result since.
+	signedLate bool
 }
+
+// ErrSlowSigner ends a payout whose rows expire before they are signed and sent.
+var ErrSlowSigner = errors.New("the signer is too slow")
 
 func (p *payout) patience() time.Duration { return max(rebidBlocks*p.client.pace(), rebidTime) }
 
@@ -286,7 +296,7 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, found []PayoutResul
 			tips = slices.Compact(append(tips, p.tip(ctx)))
 		}
 		tip, earlier := tips[len(tips)-1], tips[:len(tips)-1]
-		envelopes, err := p.sign(ctx, rows, found, orders, open, tip)
+		envelopes, took, err := p.sign(ctx, rows, found, orders, open, tip)
 		if err != nil {
 			return err
 		}
@@ -297,7 +307,7 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, found []PayoutResul
 			return err
 		}
 		var again []int
-		for at, i := range open {
+		for at, i := range open[:len(envelopes)] {
 			switch reason := receipts[at].Reason; {
 			case reason == chain.NoFunds && tip > 0:
 				again, tips, raising = append(again, i), earlier, false
@@ -310,57 +320,93 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, found []PayoutResul
 				results[i].Receipt = receipts[at]
 			}
 		}
-		p.count(len(open) - len(again))
-		if open = again; len(open) > 0 && !wait.For(ctx, p.client.pace()/2) {
+		p.count(len(envelopes) - len(again))
+		if slices.ContainsFunc(receipts, func(r chain.Receipt) bool { return r.Reason == chain.Expired }) {
+			if err := p.blameSigner(took); err != nil {
+				return err
+			}
+		}
+		if open = append(again, open[len(envelopes):]...); len(again) > 0 && !wait.For(ctx, p.client.pace()/2) {
 			return ctx.Err()
 		}
 	}
 	return nil
 }
 
-// sign makes the orders that are missing, and signs those at the open places.
-func (p *payout) sign(ctx context.Context, rows []PayoutRow, found []PayoutResult, orders []Order, open []int, tip uint64) (envelopes []chain.Envelope, err error) {
-	status, err := p.client.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	asked := time.Now()
+// blameSigner is for rows that have expired. It fails if their signing took most of their
+// lifetime, for the second time in a row. The first may have been a wait for somebody's PIN.
+func (p *payout) blameSigner(took time.Duration) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if took <= p.lifetime/2 {
+		return nil
+	} else if !p.signedLate {
+		p.signedLate = true
+		return nil
+	}
+	return fmt.Errorf("%w: it took %s, and an order on this chain must be signed and saved within %s", ErrSlowSigner, took.Round(time.Millisecond), p.lifetime)
+}
+
+// signingShare is the part of an order's lifetime after which the rows that are signed are sent without the others.
+const signingShare = 8
+
+// sign signs the orders at the first of the open places, as many as it has time for and at least one. It makes those that are missing.
+func (p *payout) sign(
+	ctx context.Context, rows []PayoutRow, found []PayoutResult, orders []Order, open []int, tip uint64,
+) (envelopes []chain.Envelope, took time.Duration, err error) {
+	status, err := p.client.Status(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	asked := time.Now()
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return nil, 0, ctx.Err()
+	}
 	// A slow signer can keep a batch waiting behind the others for longer than an order lasts.
-	if time.Since(asked) > p.patience() {
+	if time.Since(asked) > min(p.patience(), p.lifetime/signingShare) {
 		if status, err = p.client.Status(ctx); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	a := p.auction
-	envelopes = make([]chain.Envelope, len(open))
-	for at, i := range open {
+	for began := time.Now(); len(envelopes) < len(open) && took <= p.lifetime/signingShare; took = time.Since(began) {
 		if err := cmp.Or(p.unsigned, ctx.Err()); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		if o := &orders[i]; o.Move == nil {
-			expired := *o
-			*o = rows[i].order(a.order.Sender)
-			o.Chain, o.Salt, o.MoveFee = a.order.Chain, rand.Uint64(), a.order.MoveFee
-			if *o, err = o.datedBy(status); err != nil {
-				return nil, err
-			}
-			if expired.Expiry != 0 {
-				*o = o.Retrying(expired)
-			}
-			if since := found[i].since; since != nil {
-				*o = o.RetryingSince(*since, status.Constants)
-			}
+		i := open[len(envelopes)]
+		if orders[i], err = p.orderFor(rows[i], found[i], orders[i], status); err != nil {
+			return nil, 0, err
 		}
-		if orders[i], err = orders[i].Seeing(status); err != nil {
-			return nil, err
+		var e chain.Envelope
+		if e, p.unsigned = orders[i].Sign(p.signer, tip); p.unsigned != nil {
+			return nil, 0, p.unsigned
 		}
-		if envelopes[at], p.unsigned = orders[i].Sign(p.signer, tip); p.unsigned != nil {
-			return nil, p.unsigned
-		}
+		envelopes = append(envelopes, e)
 	}
-	return envelopes, nil
+	return envelopes, took, nil
+}
+
+// orderFor is a row's last order as of a status. If that has no move, since it has expired or there was none, it is a new one.
+func (p *payout) orderFor(row PayoutRow, found PayoutResult, last Order, status *api.StatusResponse) (Order, error) {
+	if last.Move != nil {
+		return last.Seeing(status)
+	}
+	first := &p.auction.order
+	o := row.order(first.Sender)
+	o.Chain, o.Salt, o.MoveFee = first.Chain, rand.Uint64(), first.MoveFee
+	o, err := o.datedBy(status)
+	if err != nil {
+		return o, err
+	}
+	if last.Expiry != 0 {
+		o = o.Retrying(last)
+	}
+	if found.since != nil {
+		o = o.RetryingSince(*found.since, status.Constants)
+	}
+	return o.Seeing(status)
 }
 
 // submit gives up on a batch that is still raising its tip, and says so, once the tip has risen above the batch's.
@@ -406,7 +452,7 @@ func (p *payout) count(done int) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.done, p.movedAt = p.done+done, time.Now()
+	p.done, p.movedAt, p.signedLate = p.done+done, time.Now(), false
 	if p.onProgress != nil {
 		p.onProgress(p.done)
 	}

@@ -54,7 +54,7 @@ func TestASignerThatFailsLosesNoPaymentAndDoublesNone(t *testing.T) {
 	}
 }
 
-// A batch is sent only once all its rows are signed, and here that takes longer than the command waits for an answer.
+// Rows are signed together before they are sent, and here that takes longer than the command waits for an answer.
 func TestAPayoutWaitsForASlowSigner(t *testing.T) {
 	example := signerExample(t)
 	term := startChain(t)

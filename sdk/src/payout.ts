@@ -16,6 +16,8 @@ import { decide } from './once.js';
 /** They fill a default chain's block. */
 const MOST_BATCHES = 96;
 const MOST_SIGNATURES_AT_ONCE = 32;
+/** After this part of an order's lifetime, the rows that are signed are sent without the others. */
+const SIGNING_SHARE = 8;
 const LOOKUPS_AT_ONCE = 4;
 
 /** A withdrawal that has a name, as for `sendOnce`. All the rows of one call must be of the same asset. */
@@ -169,7 +171,9 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   const found = await lookUp(client, status, rows, drafts, options);
   const { move } = drafts[0]!.order;
   const [patience, blockMs] = [rebidMs(constants, move), Number(constants.blockTimeNs / 1_000_000n)];
+  const lifetimeMs = Number((constants.moveLifetime / 2n + 1n) * constants.blockTimeNs) / 1e6;
   let [tip, done, movedAt] = [0n, 0, performance.now()];
+  let signedLate = false; // Rows have expired after slow signing, and none has had a result since.
 
   // The batches fill blocks, and so raise the going rate themselves. The tip therefore starts at nothing, and rises only while none of them gets in.
   async function currentTip(signal?: AbortSignal): Promise<bigint> {
@@ -207,28 +211,43 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
     return fresh;
   }
   function settle(i: number, result: PayoutResult) {
-    [results[i], done, movedAt] = [result, done + 1, performance.now()];
+    [results[i], done, movedAt, signedLate] = [result, done + 1, performance.now(), false];
     if (result.saved) found.unopened.delete(rows[i]!.to.toLowerCase());
   }
 
-  // Batches are signed in turn, so that a slow signer finishes each before its orders expire. After a failure no turn comes.
-  let turn = Promise.resolve<Signed[]>([]);
-  const signaturesAtOnce = Math.min(Math.ceil(rows.length / MAX_BATCH), MOST_SIGNATURES_AT_ONCE);
-  async function sign(open: number[], bid: bigint, signal: AbortSignal): Promise<Signed[]> {
+  // Batches are signed in turn, each for a part of an order's lifetime. So the batch may be only of the first rows. After a failure no turn comes.
+  let turn = Promise.resolve({ batch: [] as Signed[], tookMs: 0 });
+  let signaturesAtOnce = Math.min(Math.ceil(rows.length / MAX_BATCH), MOST_SIGNATURES_AT_ONCE);
+  async function sign(open: number[], bid: bigint, signal: AbortSignal): typeof turn {
     let [now, asked] = [await client.ledger.status({}, { signal }), performance.now()];
     return (turn = turn.then(async () => {
-      if (performance.now() - asked > patience) now = await client.ledger.status({}, { signal });
+      if (performance.now() - asked > Math.min(patience, lifetimeMs / SIGNING_SHARE)) now = await client.ledger.status({}, { signal });
       if (now.constants!.moveFee > constants.moveFee) {
         for (const i of open) if (!orders.has(i) || expired.has(i)) settle(i, { refusal: 'fee_raised' });
         options.onProgress?.(done, results);
         open = open.filter((i) => isOpen(results[i]!));
       }
-      const batch: Signed[] = [];
+      const [batch, began] = [[] as Signed[], performance.now()];
       await inBatches([...open.keys()], 1, signaturesAtOnce, { signal }, async ([at]) => {
-        batch[at!] = await orderOf(open[at!]!, now).sign(signer, bid);
+        if (at === 0 || performance.now() - began <= lifetimeMs / SIGNING_SHARE)
+          batch[at!] = await orderOf(open[at!]!, now).sign(signer, bid);
       });
-      return batch;
+      const tookMs = performance.now() - began;
+      if (tookMs > lifetimeMs / 2) signaturesAtOnce = 1; // The signer may be making them one after another.
+      return { batch, tookMs };
     }));
+  }
+
+  // It is for rows that have expired, and throws if their signing took most of their lifetime, for the second time in a row.
+  // The first may have been a wait for somebody's PIN.
+  function blameSigner(tookMs: number) {
+    if (tookMs <= lifetimeMs / 2) return;
+    const [took, lifetime] = [tookMs, lifetimeMs].map((ms) => Math.round(ms) / 1000);
+    if (signedLate)
+      throw new Error(
+        `the signer is too slow: it took ${took} s, and an order on this chain must be signed and saved within ${lifetime} s`,
+      );
+    signedLate = true;
   }
 
   // The ledger keeps an earlier bid when the money does not cover a later one. So rows that
@@ -238,14 +257,15 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
     while (open.length > 0) {
       if (raising) tips = [...new Set([...tips, await currentTip(signal)])];
       const [bid, earlier] = [tips.at(-1)!, tips.slice(0, -1)];
-      const batch = await sign(open, bid, signal);
+      const { batch, tookMs } = await sign(open, bid, signal);
       open = open.filter((i) => isOpen(results[i]!));
       const receipts = await (raising ? submit(batch, signal) : client.submitBatch(batch, { signal })).catch((error: unknown) => {
         if (error instanceof Undecided) return error.receipts;
         throw error;
       });
       if (!receipts) continue;
-      open = open.filter((i, at) => {
+      const unsigned = open.slice(batch.length);
+      const again = open.slice(0, batch.length).filter((i, at) => {
         const receipt = receipts[at];
         if (!receipt) return true;
         const { id, reason, height } = receipt;
@@ -258,8 +278,10 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
         settle(i, height > 0n ? { saved: { id, height } } : reason === 'reference_forgotten' ? { forgotten: true } : { refusal: reason });
         return false;
       });
-      if (open.length < batch.length) options.onProgress?.(done, results);
-      if (open.length > 0) await pause(blockMs / 2, signal);
+      if (again.length < batch.length) options.onProgress?.(done, results);
+      if (receipts.some((receipt) => receipt?.reason === 'expired')) blameSigner(tookMs);
+      if (again.length > 0) await pause(blockMs / 2, signal);
+      open = [...again, ...unsigned];
     }
   }
 

@@ -96,3 +96,57 @@ test('asks its signer no more once that has failed, or the call is aborted', asy
     assert.ok(signed < 100 + 8, `it asked for ${signed} signatures`); // Seven others may have been under way.
   }
 });
+
+// Its clock moves only while the signer works, which makes one signature at a time. An order lasts for 172 s.
+async function payByTheClock(t, count, secondsFor) {
+  const [key, seen] = [Key.generate(), { signed: 0, saved: 0, ms: 0 }];
+  t.mock.method(performance, 'now', () => seen.ms);
+  const constants = { blockTimeNs: 2_000_000_000n, blockMoves: 4096n, moveLifetime: 170n, moveFee: 1n };
+  const height = () => 1n + BigInt(Math.floor(seen.ms / 2000));
+  const client = {
+    ledger: {
+      status: async () => create(StatusResponseSchema, { chain: 'ab'.repeat(32), head: 'ab'.repeat(32), height: height(), constants }),
+      lookup: async () => ({ moves: [], unknownKeys: [] }),
+      account: async () => ({ account: { balance: 1000n } }),
+      rates: async () => create(RatesResponseSchema),
+    },
+    submitBatch: async (batch) =>
+      batch.map(({ order: { id, expiry } }) =>
+        height() < expiry ? (seen.saved++, { id, height: height() }) : { id, reason: 'expired', height: 0n },
+      ),
+  };
+  const sign = key.sign.bind(key);
+  let queue = Promise.resolve();
+  key.sign = (message) =>
+    (queue = queue.then(async () => {
+      await setImmediate();
+      assert.ok(++seen.signed <= count + 20, 'it signs the rows again and again');
+      seen.ms += 1000 * secondsFor(seen.signed);
+      return sign(message);
+    }));
+  const rows = Array.from({ length: count }, (_, i) => ({ reference: `row-${i}`, to: key.address, amount: 100n }));
+  try {
+    await payout(client, key, rows);
+    return seen;
+  } finally {
+    t.mock.restoreAll();
+  }
+}
+
+test("sends a slow signer's rows in time, or says why it cannot", async (t) => {
+  // bug 5034
+  for (const [count, secondsFor, signatures] of [
+    [180, () => 1, 180],
+    [600, () => 4, 600],
+    [3, () => 160, 3],
+    [20, (number) => (number === 1 ? 300 : 0), 21], // Somebody looks for the PIN.
+  ]) {
+    const { saved, signed } = await payByTheClock(t, count, secondsFor);
+    assert.deepEqual({ saved, signed }, { saved: count, signed: signatures });
+  }
+  assert.equal((await payByTheClock(t, 600, () => 70)).saved, 600); // It is too slow for three at once.
+  await assert.rejects(
+    payByTheClock(t, 20, () => 180),
+    /the signer is too slow: it took 180 s/,
+  );
+});

@@ -342,7 +342,7 @@ func (w *Wallet) sendRows(ctx context.Context, due []*RowResult, fee uint64) err
 	return err
 }
 
-// awaitStall returns at the first tick that neither crowding nor a slow signer explains. A batch is sent only once all its rows are signed.
+// awaitStall returns at the first tick that neither crowding nor a slow signer explains. The client stops by itself if the signer is too slow.
 func (w *Wallet) awaitStall(ctx context.Context, ticks <-chan time.Time, signing *timedSigner) error {
 	for {
 		select {
