@@ -79,9 +79,18 @@ func (c Command) run(message []byte) ([]byte, error) {
 	program.Stdin, program.Stdout, program.Stderr = input, out, c.Stderr
 	program.WaitDelay = time.Second // An agent that it has started may keep its output open.
 	// A group of its own lets all that it starts be ended with it. But it could then not ask for a PIN at a terminal.
-	if !hasTerminal() {
+	if terminal, err := os.Open("/dev/tty"); err != nil {
 		program.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		program.Cancel = func() error { return syscall.Kill(-program.Process.Pid, syscall.SIGKILL) }
+	} else {
+		defer terminal.Close()
+		restore := saveTerminal(terminal)
+		program.Cancel = func() error { return killTree(program.Process.Pid) }
+		defer func() {
+			if ctx.Err() != nil { // A program that was ended as it asked for a PIN has left the echo off.
+				restore()
+			}
+		}()
 	}
 	err = program.Run()
 	switch {
@@ -105,11 +114,6 @@ func unnamedFile(data []byte) (*os.File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
-}
-
-func hasTerminal() bool {
-	terminal, err := os.Open("/dev/tty")
-	return err == nil && terminal.Close() == nil
 }
 
 type boundedOutput struct {

@@ -100,9 +100,6 @@ func TestASignerThatHangsIsEnded(t *testing.T) {
 }
 
 func TestAnInterruptEndsTheSignerAndWhatItHasStarted(t *testing.T) {
-	if hasTerminal() {
-		t.Skip("at a terminal the signer shares the caller's process group, which Ctrl-C reaches")
-	}
 	said, stderr, err := os.Pipe()
 	must(t, err)
 	defer said.Close()
