@@ -218,7 +218,7 @@ type StatusResponse struct {
 	ReferenceBlocks uint64 `protobuf:"varint,39,opt,name=reference_blocks,json=referenceBlocks,proto3" json:"reference_blocks,omitempty"`
 	// The end of the newest block, for Feed and History.
 	Cursor string `protobuf:"bytes,40,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// That of the newest block, as in a receipt. It is 0 until a restore, and rises with each that the replicas were told of.
+	// That of the newest block, as in a receipt. It is 0 until a restore, and rises with each that the replicas were told of, or that the witnesses found.
 	Era uint64 `protobuf:"varint,41,opt,name=era,proto3" json:"era,omitempty"`
 	// Set while the escrow is known to be short. Do not deposit then. The
 	// ledger cannot tell that a lie has won, so ask the watchers for their alarms too.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
@@ -48,6 +49,8 @@ type Chain struct {
 	Place     uint64 // It is the replica's, or 0 if it has no peers.
 	// Fetch returns once the archive holds a range of blocks. It is set before consensus starts.
 	Fetch func(archive.Range) error
+	// Runs returns the record of this history's runs, as far as it is known. It too is set before consensus starts.
+	Runs func() api.Lineage
 	// OnApply, if set, is told of each block and of the time that it took.
 	OnApply func(*chain.Block, time.Duration)
 
@@ -61,6 +64,7 @@ type Chain struct {
 	// advancing is held from a change to the ledger until the archive has it.
 	advancing   wait.Lock
 	logPosition archive.LogPosition
+	newest      chain.Header // This is the block at logPosition.
 
 	// tentative is the block that has been executed ahead of its commit, or nil.
 	tentative atomic.Pointer[tentative]
@@ -131,7 +135,7 @@ func Open(ctx context.Context, l *ledger.Ledger, onDisk *archive.Archive, keep R
 	if err != nil {
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
-	a.Era, a.Outages = a.logPosition.Era(), a.logPosition.Outages()
+	a.Era, a.Outages, a.newest = a.logPosition.Era(), a.logPosition.Outages(), l.Head()
 	a.AllowPruningBefore(onDisk.PrunedBefore())
 	a.Prune()
 	log.Info("read the disk", "floor", onDisk.Floor(), "height", l.Height(), "replayed", l.Height()-from)
@@ -165,9 +169,15 @@ func (a *Chain) Apply(at consensus.Position, data []byte) error {
 	if err != nil {
 		return err
 	}
-	b := ended.Block
+	b, opensRun := ended.Block, at.Outages() != a.logPosition.Outages()
 	if err := a.keep(at, ended); err != nil {
 		return fmt.Errorf("applying block %d: %w", b.Height, err)
+	}
+	// If a restore has come before this block, only having applied it shows a boot gate that the lost blocks are lost.
+	if opensRun {
+		if err := a.Sync(); err != nil {
+			return fmt.Errorf("syncing the archive: %w", err)
+		}
 	}
 	a.Head.Set(LastBlock{Height: b.Height, AppliedAt: time.Now(), FromLog: true, Rates: going})
 	a.Look(func(l *ledger.Ledger) { a.Withheld.Store(withheldAfter(l.Constants(), b, a.Withheld.Load())) })
@@ -222,7 +232,7 @@ func (a *Chain) keep(at consensus.Position, ended executed) error {
 	}
 	a.Blocks.applied.add(b.Height, encoded)
 	a.replayCost.Add(int64(blockCost + len(encoded)))
-	a.logPosition = logPosition
+	a.logPosition, a.newest = logPosition, b.Header
 	return nil
 }
 

@@ -34,7 +34,13 @@ func (a *Chain) Export() []byte {
 }
 
 // Import implements consensus.StateMachine.
-func (a *Chain) Import(exported []byte) error {
+func (a *Chain) Import(exported []byte) error { return a.moveTo(exported, true) }
+
+// Replace implements consensus.StateMachine.
+func (a *Chain) Replace(exported []byte) error { return a.moveTo(exported, false) }
+
+// moveTo takes a peer's snapshot. The caller says whether that is known to descend from this replica's newest block.
+func (a *Chain) moveTo(exported []byte, extends bool) error {
 	snapshot, err := archive.DecodePositioned(exported)
 	var next *ledger.Ledger
 	if err == nil {
@@ -46,11 +52,11 @@ func (a *Chain) Import(exported []byte) error {
 	if snapshot.Height < a.Height() || snapshot.Height != next.Height() {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
 	}
-	// Within one era the snapshot extends all that this replica holds. Across an accepted loss it may not.
-	acrossLoss := snapshot.Era() != a.Saved().Era()
+	// After an accepted loss, even a disk whose newest block stands may have files of others that do not.
+	acrossLoss := !extends || snapshot.Era() != a.Saved().Era()
 	if acrossLoss {
 		if err := a.Archive.Untie(next.Head()); err != nil {
-			return fmt.Errorf("setting aside what this replica held before an accepted loss: %w", err)
+			return fmt.Errorf("setting aside what this replica held before a restore: %w", err)
 		}
 	}
 	a.Archive.Expect(next.Head(), snapshot.LogPosition)
@@ -92,7 +98,7 @@ func (a *Chain) adopt(next *ledger.Ledger, logPosition archive.LogPosition) {
 	a.Lock()
 	*a.Ledger, a.Era, a.Outages = *next, logPosition.Era(), logPosition.Outages()
 	a.Unlock()
-	a.logPosition = logPosition
+	a.logPosition, a.newest = logPosition, next.Head()
 	a.Archive.Reach(logPosition.Height)
 	a.markSaved(logPosition.Position)
 	a.SnapshotSoon() // The other snapshot is old, or missing.

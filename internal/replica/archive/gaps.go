@@ -65,6 +65,13 @@ func (a *Archive) forgo(lacking heights, heard hearing) heights {
 	}
 	gone = gone.without(Range{floor, highest})
 	a.mu.Lock()
+	rest := lacking.without(Range{1, floor - 1})
+	for _, r := range a.unplaced { // The record of runs may yet tie these to the chain.
+		if lacking.has(r.Last) {
+			rest = rest.with(r)
+		}
+		gone = gone.without(r)
+	}
 	for _, r := range gone {
 		a.gaps = a.gaps.with(r)
 	}
@@ -77,7 +84,7 @@ func (a *Archive) forgo(lacking heights, heard hearing) heights {
 		a.complain("no replica could supply some blocks that this one would keep; restore them from a backup, or set keep_from",
 			"first", gone[0].First, "last", gone[len(gone)-1].Last)
 	}
-	return lacking.without(Range{1, floor - 1})
+	return rest
 }
 
 // floorAbovePruned is the height after the last of some lacking blocks that some replica has let go of, and that is not known to be damaged here. It is 1 if there is none.

@@ -8,19 +8,18 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
-// An accepted loss gives up blocks that were committed. They pass their digests, and may come back
-// on an old disk, in one file of a backup, or from a peer that has such a disk. Four rules keep them out.
+// A restore gives up blocks that were committed. They pass their digests, and may come back
+// on an old disk, in one file of a backup, or from a peer that has such a disk. Three rules keep them out.
 //
 // The index holds each block's hash and its parent's, and is built anew as soon as it
 // disagrees with a block of the chain. A stored block is served only if the index agrees with it.
 //
-// A block is indexed only if it is the ledger's head, or the parent of the next, where that is known.
-//
-// On a chain that has ever accepted a loss, any peer may have a disk from before it. So a
-// peer's block is taken there only when the hashes lead to it from above.
+// A block is indexed only if it is the ledger's head, or the parent of the next. Where the next is not known, the record of runs
+// must have it (lineage.go). An archive that is given no record takes such a block unless it has an anchor
+// above it, or the block is a peer's and the chain has accepted a loss.
 //
 // Once the archive has reason to doubt its old blocks, it notes an anchor, which is a block of the
-// chain. From there down, a block is believed only when the hashes lead to it from above. Nothing
+// chain. From there down, a block is served only when it has been indexed again. Nothing
 // is deleted, so old blocks that the peers have pruned are kept if they turn out to be on the chain.
 
 // ErrOffChain reports a block that is whole, but that the ledger's chain does not go through.
@@ -84,12 +83,16 @@ func (a *Archive) summary(height uint64) (l summary) {
 }
 
 // checkTie fails if a stored block may not be served.
-func (a *Archive) checkTie(h chain.Header) error {
-	indexed := a.summary(h.Height)
-	switch {
-	case indexed.known && indexed.hash != h.Hash():
+func (a *Archive) checkTie(h chain.Header, at LogPosition) error {
+	if indexed := a.summary(h.Height); indexed.known && indexed.hash != h.Hash() {
 		return ErrOffChain
-	case !indexed.known && h.Height <= a.notes.anchor().height:
+	} else if indexed.known {
+		return nil
+	}
+	switch placed := a.place(h, at); {
+	case placed == lost:
+		return errLost
+	case h.Height <= a.notes.anchor().height, (placed == notYet || placed == beyond) && heights(a.Gaps()).has(h.Height):
 		return errUntied
 	}
 	return nil

@@ -11,6 +11,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ const (
 
 var (
 	errOtherHistory = errors.New("the replica has another history than the backup, as it would after a restore: keep this backup, and give the new history a new directory")
+	errUnjoined     = errors.New("the replica has not rejoined the ledger since it last started, so its blocks may be ones that a restore has lost: run this again once it is ready, or on another")
 	errInside       = errors.New("that is within the replica's own directory, so it is not a backup: name a directory on another disk")
 	errSourceLacks  = errors.New("the replica lacks what the backup needs")
 	errRot          = errors.New("a block of the backup has been damaged since it was last read")
@@ -187,15 +189,27 @@ func (c Config) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis,
 			config: c, genesis: g, source: archiveIn(disk, c.DataDir, g.ID()), held: archiveIn(disk, c.To, g.ID()), draft: archiveIn(disk, dir, g.ID()),
 			states: statesIn(datadir.States), oldStates: statesIn(datadir.Floor),
 		}
-		err := d.write(ctx)
+		// The replica may start while it is being read.
+		err := c.checkJoined(disk)
+		if err == nil {
+			err = cmp.Or(d.write(ctx), c.checkJoined(disk))
+		}
 		if errors.Is(err, errRot) { // Where there is some, there may be more.
 			c.Verify = true
 			continue
 		}
-		if !errors.Is(err, errSourceLacks) || try >= backupTries || !wait.For(ctx, backupPause) {
+		if passing := errors.Is(err, errSourceLacks) || errors.Is(err, errUnjoined); !passing || try >= backupTries || !wait.For(ctx, backupPause) {
 			return d, err
 		}
 	}
+}
+
+func (c Config) checkJoined(disk vfs.FS) error {
+	unjoined, err := datadir.Unjoined(disk, c.DataDir)
+	if unjoined {
+		return errUnjoined
+	}
+	return err
 }
 
 func draftOf(disk vfs.FS, dir string) storage.Draft {

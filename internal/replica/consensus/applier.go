@@ -14,7 +14,7 @@ type applier struct {
 }
 
 func (a *applier) apply(e *pb.Entry) error {
-	if e.GetIndex() <= a.at.Index || len(e.Data) == 0 || e.Data[0] != entryData {
+	if e.GetIndex() <= a.at.Index || !isData(e) {
 		return nil
 	}
 	if err := a.machine.Apply(positionOf(e), e.Data[1:]); err != nil {
@@ -25,13 +25,19 @@ func (a *applier) apply(e *pb.Entry) error {
 }
 
 func (a *applier) foresee(e *pb.Entry) {
-	if machine, ok := a.machine.(Foreseer); ok && e.GetIndex() > a.at.Index && len(e.Data) > 0 && e.Data[0] == entryData {
+	if machine, ok := a.machine.(Foreseer); ok && e.GetIndex() > a.at.Index && isData(e) {
 		machine.Foresee(e.Data[1:])
 	}
 }
 
-func (a *applier) install(state []byte) error {
-	if err := a.machine.Import(state); err != nil {
+func (a *applier) head() mark { return mark{a.at, a.machine.Newest()} }
+
+func (a *applier) install(state []byte, extends bool) error {
+	take := a.machine.Replace
+	if extends {
+		take = a.machine.Import
+	}
+	if err := take(state); err != nil {
 		return err
 	}
 	a.at = a.machine.Saved()

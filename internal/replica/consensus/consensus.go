@@ -5,6 +5,7 @@
 // its disk has been wiped or rolled back. So after every boot it assumes the
 // worst: it neither votes, acknowledges nor serves until it has learnt from
 // the others everything that it could have promised them. See gate.go.
+// The gate also keeps out a disk of a history that a restore has lost. See inquiry.go.
 // The same gate lets in a replica whose key replaces another's. See roster.go.
 //
 // Every decision is made by a core that does no I/O. Ticks, messages and
@@ -42,7 +43,7 @@ const DefaultRetainEntries = 4096
 // ID names a replica. Zero names none.
 type ID = peerport.ID
 
-// Position names an entry of the log. Two logs that hold the same position
+// Position names an entry of the log. Two logs of one history that hold the same position
 // are equal up to it. The zero Position is the start of every log.
 type Position struct {
 	Term  uint64
@@ -57,8 +58,8 @@ func (p Position) Behind(q Position) bool {
 
 // StateMachine is what the log's entries act on.
 //
-// Apply and Import are called one at a time, from a goroutine that nothing else
-// waits for. Saved and Export may be called at any moment.
+// Apply, Import, Replace, Newest and Has are called one at a time, from a goroutine that nothing else
+// waits for. Saved, Export and NameOf may be called at any moment.
 type StateMachine interface {
 	// Apply applies the next committed entry. Indexes rise, with gaps where
 	// the log holds entries of its own. It may keep data but not change it.
@@ -78,6 +79,18 @@ type StateMachine interface {
 	// the new state is durable and Saved is its position. After an error or a
 	// crash the machine stands where it stood. It may ask [Member.Peers] for more.
 	Import(state []byte) error
+
+	// Replace is Import for a state that may be of another history than the machine's own.
+	Replace(state []byte) error
+
+	// NameOf names an entry by its data alone. It must be quick.
+	NameOf(data []byte) Name
+
+	// Newest is the name of the last entry that has been applied, or zero.
+	Newest() Name
+
+	// Has says whether an entry that some replica has applied is in the machine's history. The log no longer reaches back to it.
+	Has(at Position, name Name) Standing
 }
 
 // A Foreseer is a StateMachine that can begin on an entry before it is committed.

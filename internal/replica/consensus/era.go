@@ -1,5 +1,7 @@
 package consensus
 
+import pb "go.etcd.io/raft/v3/raftpb"
+
 // An accepted loss gives up entries that were committed, and a disk that holds them may yet come back.
 // If the ledger went on in the next term, that disk could hold other entries at the same positions, or a
 // later term that wins an election. So the ledger goes on in a new era, which is the high part of a term.
@@ -22,6 +24,19 @@ func (p Position) Era() uint64 { return p.Term >> eraShift }
 func firstTermAfterLoss(highest uint64, unixTime int64) uint64 {
 	byClock := uint64(min(max(unixTime-firstEraAt, 0), latestEra))
 	return max(highest>>eraShift+2, byClock) << eraShift
+}
+
+// beginEra is for a loss that shows only once the gates have opened. The leader stands again, as if it had been
+// handed the lead in the new era. That is an election like any other, so it gives up no committed entry.
+func (c *core) beginEra(term uint64, unixTime int64) {
+	if v := c.view(); v.Leading && v.Term == term {
+		c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.id)), Term: new(firstTermAfterLoss(term, unixTime))})
+	}
+}
+
+// OpensEra reports whether a loss was accepted, and no outage has come between that and a position.
+func (p Position) OpensEra() bool {
+	return p.Era() > 0 && p.Outages() == p.Era()<<(eraShift-outageShift)
 }
 
 // agreedTermAfterLoss gives every gate a term of the same era, whenever it opens. If each chose its own, the last to open

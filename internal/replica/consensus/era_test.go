@@ -112,3 +112,24 @@ func TestOneRestoreBeginsOneEra(t *testing.T) {
 		}))
 	}
 }
+
+// The witnesses may be wrong, so an era that they call for must lose nothing. Replica 5 is cut off meanwhile.
+func TestALeaderBeginsAnEraOnlyWhileItLeadsAndKeepsEveryEntry(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		leader, term := w.at(1), w.at(1).core.view().Term
+		w.propose(leader, 8)
+		w.settle(among(1, 2, 3))
+		w.step(w.at(2), func(c *core) { c.beginEra(term, firstEraAt+1000) })
+		w.step(leader, func(c *core) { c.beginEra(term-1, firstEraAt+1000) })
+		if w.pass(3, among(1, 2, 3, 4)); leader.core.view().Term != term {
+			t.Fatalf("a follower, or the leader of an earlier term, took the term to %d", leader.core.view().Term)
+		}
+		w.step(leader, func(c *core) { c.beginEra(term, firstEraAt+1000) })
+		w.settle(among(1, 2, 3, 4))
+		if now := leader.core.log.last(); !leader.core.view().Leading || now.Era() != 1000 || !now.OpensEra() {
+			t.Errorf("with no tick, the log ends at %v, and the leader's view is %+v", now, leader.core.view())
+		}
+		w.recover()
+	}))
+}

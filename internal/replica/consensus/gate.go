@@ -37,6 +37,8 @@ import (
 // replica then vouches for its own, and none opens until all have synced that.
 // So once a log has an entry, a replica that reports a loss has really had one.
 //
+// All of that takes the logs to be of one history. inquiry.go sees to it that they are.
+//
 // Logs are also all empty when every disk is lost or not mounted. So the first start needs consent too,
 // until most logs are vouched for: if those are empty, no entry was ever committed.
 type gate struct {
@@ -50,9 +52,16 @@ type gate struct {
 	// lost is the majority without logs that kept the cold exit shut in the last full round, if one did.
 	lost []ID
 
-	goal  goal
-	asked fetch
-	// A fetch is given up at deadline. Patience, in ticks, doubles each time, and the next asks for
+	// The rivals contradict the log of disputed, which was the best in the last inquiry. They are nil unless that kept the gate shut.
+	disputed ID
+	rivals   []ID
+
+	goal    goal
+	inquiry *inquiry
+	// extends says that the goal's history is known to have all that this replica has applied.
+	extends bool
+	asked   fetch
+	// An inquiry or a fetch is given up at deadline. Patience, in ticks, doubles each time, and the next asks for
 	// half as much. The deadline also moves while bytes arrive. So a slow link is no obstacle.
 	deadline, patience uint64
 }
@@ -61,13 +70,16 @@ type phase int
 
 const (
 	phaseProbing phase = iota
+	phaseComparing
 	phaseFetching
 	phaseImporting
 	phaseSealing // the last write is on its way to the disk
 )
 
+const exitWarm, exitCold = "warm", "cold"
+
 type goal struct {
-	exit   string // warm or cold
+	exit   string
 	source ID
 	last   Position
 	term   uint64
@@ -80,9 +92,12 @@ const maxPatience = 32 * electionTicks
 // shutGate starts an attempt under c.nonce. It first makes the log agree with
 // the state machine, which has a disk of its own and may be older or newer.
 func (c *core) shutGate() {
-	if !c.log.holds(c.saved) {
+	if held := c.log.holds(c.saved); !held || c.inLog(c.head) == Lacked {
 		w := c.log.unchanged()
-		if c.saved.Index < c.log.base.Index {
+		if held {
+			w.vouched = false
+			c.logger.Warn("the log is of another history than the state; recovering as from an old disk", "state", c.saved.Index)
+		} else if c.saved.Index < c.log.base.Index {
 			w.vouched = false
 			c.logger.Warn("the state is older than the log can repair; recovering as from an old disk",
 				"state", c.saved.Index, "compacted", c.log.base.Index)
@@ -124,9 +139,12 @@ func (c *core) tickGate() {
 	case g.phase == phaseProbing:
 		c.probeAll()
 		c.requestRejoin()
-	case g.phase == phaseFetching && c.now >= g.deadline:
+	case g.phase <= phaseFetching && c.now >= g.deadline:
 		g.patience = min(2*g.patience, maxPatience)
 		c.probeAfresh()
+	case g.phase == phaseComparing:
+		clear(g.inquiry.asked)
+		c.inquire()
 	}
 }
 
@@ -140,7 +158,7 @@ func (c *core) takeReport(from ID, r report) {
 	for _, id := range c.peers {
 		r := g.reports[id]
 		if r.Rejoin != (Position{}) {
-			warm = goal{exit: "warm", source: id, last: r.Rejoin, term: r.Term}
+			warm = goal{exit: exitWarm, source: id, last: r.Rejoin, term: r.Term}
 		}
 	}
 	switch {
@@ -162,7 +180,7 @@ func (c *core) quorum() int { return (len(c.peers)+1)/2 + 1 }
 // endRound takes the cold exit if this round's nonces are those of the last.
 func (c *core) endRound() {
 	g := c.gate
-	best := goal{exit: "cold", last: c.log.last()}
+	best := goal{exit: exitCold, last: c.log.last()}
 	nonces := make(map[ID]nonce)
 	for _, id := range c.peers {
 		r := g.reports[id]
@@ -233,14 +251,14 @@ func (c *core) pursue(to goal) {
 		return // the next reports give a goal again
 	}
 	c.gate.goal = to
-	c.fetchAfter(c.log.last())
+	c.beginInquiry()
 }
 
 // fetchAfter asks for more of the goal's log, or ends the attempt if there is
-// no more to ask for.
+// no more to ask for. The log is the goal's up to after, and may be another history's from there on.
 func (c *core) fetchAfter(after Position) {
 	g := c.gate
-	if c.log.holds(g.goal.last) {
+	if after.Index >= g.goal.last.Index && c.log.holds(g.goal.last) {
 		if g.goal.last.Index == 0 {
 			c.logger.Warn("every log is empty, so the chain begins from its genesis")
 		}
@@ -271,14 +289,13 @@ func (c *core) takeFetched(from ID, f fetched) {
 		c.fetchAfter(positionOf(f.entries[len(f.entries)-1]))
 	case f.Supply == supplyCompacted:
 		g.phase = phaseImporting
-		c.importFrom(from)
+		c.importFrom(from, g.extends)
 	case f.Supply == supplyDiverged && g.asked.After != c.done:
 		c.fetchAfter(c.done) // committed, and so common to both logs
-	case f.Supply == supplyDiverged && c.done.Era() < g.goal.last.Era():
-		g.phase = phaseImporting // What it has applied was given up in an accepted loss.
-		c.importFrom(from)
+	case f.Supply == supplyDiverged && (g.goal.exit == exitWarm || c.done.Era() < g.goal.last.Era()):
+		c.replaceState(from)
 	case f.Supply == supplyDiverged:
-		c.out.err = fmt.Errorf("replica %d has the best log but lacks entry %d, which this replica applied: too many disks were lost", from, c.done.Index)
+		c.stayShut(from, []ID{c.id})
 	default:
 		c.probeAfresh()
 	}
@@ -288,7 +305,7 @@ func (c *core) takeFetched(from ID, f fetched) {
 // conflict with them, so a crash halfway loses nothing that was committed.
 func (c *core) adopt(entries []*pb.Entry) {
 	for i, e := range entries {
-		if !c.log.holds(positionOf(e)) {
+		if !c.log.holdsEntry(e) {
 			w := c.log.unchanged()
 			w.keep, w.entries = e.GetIndex()-1, entries[i:]
 			c.store(w)
@@ -304,9 +321,9 @@ func (c *core) term() uint64 { return max(c.view().Term, c.log.last().Term) }
 // waiting says why the gate is shut.
 func (c *core) waiting() string {
 	g := c.gate
-	if c.done.Era() < g.goal.last.Era() && c.done.Index >= g.goal.last.Index {
-		return "its disk is from before an accepted loss, and it waits until the ledger's new chain is longer than its own: " +
-			"to rejoin at once, keep a copy of that disk and start it with an empty one"
+	if c.stranger {
+		return "its disk is from before an accepted loss or another restore, and has blocks that the ledger has given up. " +
+			"It replaces them once the ledger's new chain is longer than its own: to rejoin at once, keep a copy of that disk and start it with an empty one"
 	}
 	switch g.phase {
 	case phaseFetching:
@@ -330,6 +347,10 @@ func (c *core) waiting() string {
 	if g.lost != nil && len(silent) == 0 {
 		return fmt.Sprintf("replicas %v have lost their logs, which is a majority, so entries after %d may be missing: "+
 			"put a disk back, or else run kestrel recover", g.lost, g.goal.last.Index)
+	}
+	if g.rivals != nil && len(silent) == 0 {
+		return fmt.Sprintf("the disks are of different histories, since replica %d has the best log and replicas %v have blocks that it lacks: "+
+			"keep a copy of each disk that is not of the ledger's history, and start its replica with an empty one", g.disputed, g.rivals)
 	}
 	quorum, running := c.quorum(), len(c.peers)-len(silent)-len(recovering)
 	switch {
@@ -388,7 +409,7 @@ func (c *core) report(p probe) report {
 	open := c.raft != nil
 	return report{
 		Probe: p, Nonce: c.nonce, Boot: c.boot, Term: c.term(), Last: c.log.last(), Open: open, Lost: c.lost, Restored: c.restored && !open,
-		BootedAt: c.bootedAt, EraBegunFor: c.eraBegunFor,
+		BootedAt: c.bootedAt, EraBegunFor: c.eraBegunFor, Compares: true, Marks: c.marks(),
 	}
 }
 

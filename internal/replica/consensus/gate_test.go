@@ -17,9 +17,9 @@ func among(ids ...ID) func(packet) bool {
 func recovering(id ID, peers ...ID) func(packet) bool {
 	return func(p packet) bool {
 		switch p.m.(type) {
-		case probe, fetch:
+		case probe, compare, fetch:
 			return p.from == id && slices.Contains(peers, p.to)
-		case report, fetched, nil:
+		case report, compared, fetched, nil:
 			return p.to == id && slices.Contains(peers, p.from)
 		}
 		return false

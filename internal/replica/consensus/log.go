@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -15,6 +16,8 @@ const (
 	entryData   byte = 1 // the rest is for the state machine
 	entryRejoin byte = 2 // the rest is a replica's ID and nonce
 )
+
+func isData(e *pb.Entry) bool { return len(e.Data) > 0 && e.Data[0] == entryData }
 
 func positionOf(e *pb.Entry) Position { return Position{Term: e.GetTerm(), Index: e.GetIndex()} }
 
@@ -72,6 +75,20 @@ func (l *memLog) at(index uint64) Position {
 
 func (l *memLog) holds(p Position) bool {
 	return l.base.Index <= p.Index && p.Index <= l.last().Index && l.at(p.Index) == p
+}
+
+// holdsEntry also compares the contents, which can differ between two histories.
+func (l *memLog) holdsEntry(e *pb.Entry) bool {
+	own := l.between(e.GetIndex()-1, e.GetIndex())
+	return l.holds(positionOf(e)) && (len(own) == 0 || bytes.Equal(own[0].Data, e.Data))
+}
+
+// pastOpening is the position after p if Raft opened a term there, and otherwise p. Any log that holds both has the same entry there.
+func (l *memLog) pastOpening(p Position) Position {
+	if next := l.between(p.Index, p.Index+1); len(next) > 0 && len(next[0].Data) == 0 {
+		return positionOf(next[0])
+	}
+	return p
 }
 
 // between is those entries after one index, and up to another, that the log holds.

@@ -87,6 +87,40 @@ func (a *archive) Import(state []byte) error {
 	return nil
 }
 
+func (a *archive) Replace(state []byte) error {
+	replaced := new(archive)
+	if err := replaced.Import(state); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.records, a.durable, a.imported = replaced.records, replaced.durable, a.imported+replaced.imported
+	return nil
+}
+
+func (r record) name() (name Name) {
+	binary.BigEndian.PutUint64(name[:], r.Value)
+	return name
+}
+
+func (a *archive) NameOf(data []byte) Name {
+	return record{Value: binary.BigEndian.Uint64(data)}.name()
+}
+
+func (a *archive) Newest() Name {
+	if all := a.all(); len(all) > 0 {
+		return all[len(all)-1].name()
+	}
+	return Name{}
+}
+
+func (a *archive) Has(at Position, name Name) Standing {
+	if slices.ContainsFunc(a.all(), func(r record) bool { return r.At == at && r.name() == name }) {
+		return Held
+	}
+	return Lacked
+}
+
 // afterCrash is the archive that a reboot would find.
 func (a *archive) afterCrash() *archive {
 	a.mu.Lock()

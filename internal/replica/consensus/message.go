@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, rejoinRequest, rejoinReply, fetch, fetched, keep,
+// A message is one of *pb.Message, probe, report, compare, compared, rejoinRequest, rejoinReply, fetch, fetched, keep,
 // handover.TrialAnswer and handover.Account. Any of them may be lost, repeated or overtaken, and may outlive its sender.
 type message = any
 
@@ -50,10 +50,17 @@ type report struct {
 	BootedAt int64
 	// EraBegunFor is zero unless the reporter's gate has stored the term of a new era or run. It is then [bootsOf] or [outageOf] the reports that led to that.
 	EraBegunFor nonce
+
+	// These two travel in another. Compares says that the reporter answers a compare, which 727021fe does not.
+	Compares bool
+	Marks    marks
 }
 
-// reportSection is the tag of that section, and reportSectionSize its length.
-const reportSection, reportSectionSize = 1, 16
+// reportSections has the length of each of those sections. Their tags count from 1.
+var reportSections = []int{16, 1 + binary.Size(marks{})}
+
+// fixedReportSize is the length of what comes before them.
+var fixedReportSize = binary.Size(report{}) - reportSections[0] - reportSections[1]
 
 // fetch asks for the entries that lead from After towards Target.
 type fetch struct {
@@ -119,6 +126,8 @@ const (
 	kindRejoinRequest
 	kindRejoinReply
 	kindAccount
+	kindCompare
+	kindCompared
 )
 
 // maxMessage bounds an encoded message.
@@ -162,6 +171,10 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindRejoinReply), binary.BigEndian, m)
 	case fetch:
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
+	case compare:
+		return binary.Append(append(b, kindCompare), binary.BigEndian, m)
+	case compared:
+		return binary.Append(append(b, kindCompared), binary.BigEndian, m)
 	case keep:
 		return binary.Append(append(b, kindKeep), binary.BigEndian, m)
 	case handover.TrialAnswer:
@@ -199,6 +212,10 @@ func parseMessage(b []byte) (message, error) {
 		return stream.ParseFixed[fetch](body)
 	case kindFetched:
 		return parseFetched(body)
+	case kindCompare:
+		return stream.ParseFixed[compare](body)
+	case kindCompared:
+		return stream.ParseFixed[compared](body)
 	case kindKeep:
 		return stream.ParseFixed[keep](body)
 	case kindTrialAnswer:
@@ -215,23 +232,30 @@ func appendReport(b []byte, m report) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	fixed := len(all) - reportSectionSize
-	w := wire.Writer(append(b, all[:fixed]...))
-	if m.BootedAt != 0 || m.EraBegunFor != 0 {
-		w.Section(reportSection, func(w *wire.Writer) { *w = append(*w, all[fixed:]...) })
+	w, rest := wire.Writer(append(b, all[:fixedReportSize]...)), all[fixedReportSize:]
+	for i, size := range reportSections {
+		if section := rest[:size]; slices.Max(section) > 0 {
+			w.Section(uint8(i+1), func(w *wire.Writer) { *w = append(*w, section...) })
+		}
+		rest = rest[size:]
 	}
 	return w, nil
 }
 
 func parseReport(b []byte) (report, error) {
-	fixed, section := min(len(b), binary.Size(report{})-reportSectionSize), make([]byte, reportSectionSize)
-	rest := wire.NewReader(b[fixed:])
-	rest.SectionsOrSkip(wire.Sections{reportSection: func(r *wire.Reader) {
-		for i := range section {
-			section[i] = r.U8()
+	fixed := min(len(b), fixedReportSize)
+	parts, readers := [][]byte{b[:fixed]}, wire.Sections{}
+	for i, size := range reportSections {
+		section := make([]byte, size)
+		parts, readers[uint8(i+1)] = append(parts, section), func(r *wire.Reader) {
+			for at := range section {
+				section[at] = r.U8()
+			}
 		}
-	}})
-	m, err := stream.ParseFixed[report](slices.Concat(b[:fixed], section))
+	}
+	rest := wire.NewReader(b[fixed:])
+	rest.SectionsOrSkip(readers)
+	m, err := stream.ParseFixed[report](slices.Concat(parts...))
 	return m, errors.Join(err, rest.Done())
 }
 

@@ -66,7 +66,7 @@ func (c *core) takeRejoinReply(from ID, g rejoinReply) {
 	if c.gate == nil || c.gate.phase != phaseProbing || g.Request.Probe != c.currentProbe() {
 		return
 	}
-	if !c.log.roster.Refuses(g.Leader) && len(c.running()) >= c.quorum() {
-		c.pursue(goal{exit: "warm", source: from, last: g.Rejoin, term: g.Rejoin.Term})
+	if c.gate.reports[from].Open && !c.log.roster.Refuses(g.Leader) && len(c.running()) >= c.quorum() {
+		c.pursue(goal{exit: exitWarm, source: from, last: g.Rejoin, term: g.Rejoin.Term})
 	}
 }

@@ -152,6 +152,7 @@ func (w *world) boot(r *replica) {
 		}
 	}
 	r.applier = applier{machine: r.archive, at: r.archive.Saved()}
+	cfg.head, cfg.nameOf = r.applier.head(), r.archive.NameOf
 	r.core = newCore(cfg, r.simDisk.afterCrash().log, r.applier.at)
 	w.step(r, func(c *core) {
 		if !w.founded && len(c.peers) == 0 { // No report will make it look at the consent.
@@ -252,6 +253,11 @@ func (w *world) sync(r *replica, n int) {
 func (w *world) work(r *replica, reachable func(ID) bool) {
 	j := r.jobs[0]
 	r.jobs = r.jobs[1:]
+	if j.lookup != nil {
+		asked := j.lookup.request.Marks.Applied
+		w.step(r, func(c *core) { c.lookedUp(j.lookup, r.archive.Has(asked.At, asked.Name)) })
+		return
+	}
 	if j.entry != nil {
 		if err := r.applier.apply(j.entry); err != nil {
 			fail(errWrongData, "replica %d: %v", r.id, err)
@@ -263,7 +269,7 @@ func (w *world) work(r *replica, reachable func(ID) bool) {
 		return
 	}
 	if source := w.at(j.source); source.core != nil && reachable(j.source) && source.archive.Saved().Index > r.applier.at.Index {
-		if err := r.applier.install(source.archive.Export()); err != nil {
+		if err := r.applier.install(source.archive.Export(), j.extends); err != nil {
 			fail(errWrongData, "replica %d: %v", r.id, err)
 		}
 		if r.core.gate != nil {
@@ -272,7 +278,7 @@ func (w *world) work(r *replica, reachable func(ID) bool) {
 			w.tally["imports by a follower"]++
 		}
 	}
-	w.step(r, func(c *core) { c.imported(r.archive.Saved()) })
+	w.step(r, func(c *core) { c.imported(r.archive.Saved(), r.applier.head()) })
 }
 
 // propose has r propose a new value of the given size, if it is leading.

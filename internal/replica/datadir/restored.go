@@ -1,18 +1,14 @@
 package datadir
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -31,25 +27,5 @@ func RecallRestored(disk vfs.FS, dataDir string, said bool) (bool, error) {
 		}
 		return true, errors.Join(storage.Write(disk, path), lock.Close())
 	}
-	_, err := disk.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// ForgetRestoredOnceOpen deletes that word once the gate has opened.
-func ForgetRestoredOnceOpen(ctx context.Context, member *consensus.Member, disk vfs.FS, dataDir string, log *slog.Logger) error {
-	for view, changed := member.View(); !view.Open; view, changed = member.View() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	path := filepath.Join(dataDir, restoredMark)
-	if err := errors.Join(disk.Remove(path), storage.SyncDir(disk, dataDir)); err != nil {
-		log.Warn("delete this file, or the next start counts as another restore", "file", path, "error", err)
-	}
-	return nil
+	return isMarked(disk, dataDir, restoredMark)
 }

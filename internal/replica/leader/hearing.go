@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
+	"github.com/kestrel-bridge/kestrel/internal/replica/witnessing"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 )
@@ -56,14 +58,20 @@ func (l *Leader) Run(ctx context.Context) error {
 			l.agree(d, lane.Endorsements)
 			l.settle(d, lane)
 		})
+		var era witnessing.Era
 		err := l.commitBlock(ctx, now, func(d *ledger.Draft) {
+			era = l.eraOfNextBlock()
 			l.begin(d, lane, heard)
 			refused = l.place(d, lane)
 		}, func(b *chain.Block) *chain.Block { return l.offer(ctx, term, lane, b, until) })
 		if err != nil {
 			return err
 		}
-		witnesses.Committed(heard)
+		if witnesses.Committed(heard, era) {
+			l.Log.Warn("the witnesses have shown a restore, so a new era begins, which fences off the disks of the lost history")
+			l.Member.BeginEra(l.term)
+			return consensus.ErrDeposed
+		}
 		last = l.lastBlock()
 		last.Refused, last.Restored = refused, lane.Restored
 		term.Applied(last)

@@ -19,6 +19,16 @@ func (l *Leader) sinceLastBlock() (outage, newEra bool) {
 	return now.Outages() != l.Applied.Outages, now.Era() != l.Applied.Era
 }
 
+// eraOfNextBlock says how long ago the era began.
+func (l *Leader) eraOfNextBlock() witnessing.Era {
+	if _, newEra := l.sinceLastBlock(); newEra {
+		return witnessing.EraNew
+	} else if (consensus.Position{Term: l.term}).OpensEra() {
+		return witnessing.EraUnbroken
+	}
+	return witnessing.EraOld
+}
+
 // begin adds a block's first entries, which say whether blocks may have been lost.
 // Operators need not say that they have put old disks back, so it tells of every outage of a majority.
 func (l *Leader) begin(d *ledger.Draft, lane hearing.Lane, heard witnessing.Heard) {
@@ -32,7 +42,9 @@ func (l *Leader) begin(d *ledger.Draft, lane hearing.Lane, heard witnessing.Hear
 	// It goes by the blocks' own times, since those need not be this machine's.
 	gap := time.UnixMilli(d.Time()).Sub(time.UnixMilli(rules.Head().Time)).Abs()
 	late := rules.WitnessStage().Rank() > 0 && gap > l.BlockTime+lineage.LeastOutage
-	plan := heard.Plan(rules, outage || late, lane.Restored || newEra)
+	// An era that the witnesses called for follows the block that said "restored". The outage then begins that firm wait again.
+	justSaid := rules.WaitIsFirm() && rules.Incarnation() == chain.Incarnation(rules.Head().Hash())
+	plan := heard.Plan(rules, outage || late, lane.Restored || newEra && !justSaid)
 	if l.callRoll(d, lane, plan.Restored); plan.Entry == nil {
 		return
 	}

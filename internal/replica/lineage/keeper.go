@@ -53,6 +53,11 @@ func Open(disk vfs.FS, dir string, constants chain.Constants, ledger *applied.Ch
 	k := &Keeper{disk: disk, path: disk.PathJoin(dir, fileName), constants: constants, applied: ledger}
 	data, _ := storage.Read(disk, k.path)
 	k.known.Store(new(decode(data)))
+	ledger.Archive.SetRuns(nil, false)
+	ledger.Runs = func() api.Lineage {
+		l, _, _ := k.advance() // It is empty after an error.
+		return l
+	}
 	return k
 }
 
@@ -116,10 +121,21 @@ func (k *Keeper) blocks() blocks {
 // Run writes each block into the file long before it is pruned. It returns when ctx ends.
 func (k *Keeper) Run(ctx context.Context, peers peerport.Peers, log *slog.Logger) error {
 	var written api.Lineage
+	var start uint64                 // The record has begun at this block
+	heard := map[consensus.ID]bool{} // since before these peers answered.
 	for asked, warned := 0, false; ctx.Err() == nil; {
 		l, b, err := k.advance()
+		if len(l) > 0 {
+			if l[0].First != start {
+				start = l[0].First
+				clear(heard)
+			}
+			k.applied.Archive.SetRuns(l, 2*len(heard) >= len(peers.IDs))
+		}
 		if (err != nil || len(l) > 0 && l[0].First > 1) && len(peers.IDs) > 0 {
-			k.ask(ctx, peers, peers.IDs[asked%len(peers.IDs)], l)
+			if peer := peers.IDs[asked%len(peers.IDs)]; k.ask(ctx, peers, peer, l) == nil {
+				heard[peer] = true
+			}
 			asked++
 		}
 		// Every replica keeps two lifetimes of a move, whatever its retention.
@@ -140,8 +156,8 @@ func (k *Keeper) Run(ctx context.Context, peers peerport.Peers, log *slog.Logger
 }
 
 // ask takes a peer's record if that reaches further back than its own, and the blocks confirm it.
-func (k *Keeper) ask(ctx context.Context, peers peerport.Peers, peer consensus.ID, own api.Lineage) {
-	_ = peers.Get(ctx, peer, peerPath, peerPatience, func(from io.Reader) error { // The next peer is asked soon.
+func (k *Keeper) ask(ctx context.Context, peers peerport.Peers, peer consensus.ID, own api.Lineage) error {
+	return peers.Get(ctx, peer, peerPath, peerPatience, func(from io.Reader) error {
 		data, err := io.ReadAll(io.LimitReader(from, mostBytes))
 		if err != nil {
 			return err

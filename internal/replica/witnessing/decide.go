@@ -32,6 +32,31 @@ type Heard struct {
 	replies   map[chain.Key]reply
 	offered   chain.WitnessList // that of the replica's file, or zero
 	authority chain.Approval    // the authority's last voucher, or zero
+	// These are the ledger's, before that block.
+	stage chain.WitnessStage
+	firm  bool
+}
+
+// Era says how long ago the ledger's era began, as of some block.
+type Era int
+
+// These are the ages of an era.
+const (
+	EraOld      Era = iota // None has begun, or an outage has come since.
+	EraUnbroken            // No outage has come since its first block.
+	EraNew                 // This is its first block.
+)
+
+// callsForEra reports whether the witnesses have shown a loss from which no era has fenced the ledger off yet.
+// The block that was built from h says "restored", or falls in the firm wait that an earlier one began.
+func (h Heard) callsForEra(era Era) bool {
+	for _, r := range h.replies {
+		if r.relation == conflict && !r.stale || r.Stage.Rank() > h.stage.Rank() {
+			// Each witness shows the same loss until it is given a new head, which happens in that firm wait.
+			return era == EraOld || era == EraUnbroken && !h.firm
+		}
+	}
+	return false
 }
 
 // standing is the ledger after a block.

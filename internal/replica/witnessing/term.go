@@ -21,6 +21,8 @@ type Term struct {
 	*Service
 	rounds wait.Latest[round] // It is zero until the term's first block.
 
+	warned map[chain.Key]witness.Head // Committed has logged each of these conflicts.
+
 	mu      sync.Mutex
 	replies map[chain.Key]reply
 	faults  map[chain.Key]error // of each one's last exchange
@@ -28,15 +30,17 @@ type Term struct {
 
 // NewTerm knows nothing of the witnesses yet. Its Run asks them.
 func (s *Service) NewTerm() *Term {
-	return &Term{Service: s, replies: map[chain.Key]reply{}, faults: map[chain.Key]error{}}
+	return &Term{Service: s, replies: map[chain.Key]reply{}, faults: map[chain.Key]error{}, warned: map[chain.Key]witness.Head{}}
 }
 
 // Cut returns what has been heard, for the block that is about to be built.
 func (t *Term) Cut() Heard {
 	list, _ := t.list.Get()
+	h := Heard{offered: list.Signed()}
+	t.Applied.Look(func(l *ledger.Ledger) { h.stage, h.firm = l.WitnessStage(), l.WaitIsFirm() })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h := Heard{replies: maps.Clone(t.replies), offered: list.Signed()}
+	h.replies = maps.Clone(t.replies)
 	if voucher := t.voucher.Load(); voucher != nil {
 		h.authority = *voucher
 	}
@@ -47,13 +51,30 @@ func (t *Term) Cut() Heard {
 	return h
 }
 
-// Committed follows the block that was built from what Cut returned.
-func (t *Term) Committed(before Heard) {
-	t.Applied.Look(func(l *ledger.Ledger) {
-		if l.Constants().Witnessed() {
-			t.rounds.Set(round{standingOf(l), before})
+// Committed follows the block that was built from what Cut returned, and reports whether a new era must begin now.
+// That commit shows that this replica still led when it heard the witnesses. A deposed leader takes its successor's blocks for conflicts.
+//
+// No witness is told of a block that calls for an era. So if this replica stops first, the next leader sees the same conflicts.
+func (t *Term) Committed(before Heard, era Era) (beginEra bool) {
+	var n round
+	var witnessed bool
+	t.Applied.Look(func(l *ledger.Ledger) { n, witnessed = round{standingOf(l), before}, l.Constants().Witnessed() })
+	if !witnessed {
+		return false
+	}
+	list, _ := t.list.Get()
+	for _, m := range list.Members() {
+		if r := before.replies[m.Key]; r.relation == conflict && !r.stale && t.warned[m.Key] != r.Head {
+			t.warned[m.Key] = r.Head
+			t.Log.Warn("a witness holds a block that this ledger lacks, so old disks have been put back, or the witness was reseeded",
+				"witness", m.Name, "reseeded", r.Reseeded(), "height", r.Height, "hash", r.Hash)
 		}
-	})
+	}
+	if n.firm && before.callsForEra(era) {
+		return true
+	}
+	t.rounds.Set(n)
+	return false
 }
 
 // Run keeps a line open to each witness that matters, until ctx ends.
@@ -149,10 +170,6 @@ func (t *Term) call(ctx context.Context, line *witness.Client, m witness.Member,
 	var r reply
 	if err == nil {
 		r = reply{Answer: answer, relation: t.relate(answer.Held, n, last)}
-	}
-	if r.relation == conflict && last.Head != r.Head {
-		t.Log.Warn("a witness holds a block that this ledger lacks, so old disks have been put back, or the witness was reseeded",
-			"witness", m.Name, "reseeded", r.Reseeded(), "height", r.Height, "hash", r.Hash)
 	}
 	t.note(ctx, m, r, err)
 	t.publish()

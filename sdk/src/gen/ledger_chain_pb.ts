@@ -216,7 +216,7 @@ export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
   cursor: string;
 
   /**
-   * That of the newest block, as in a receipt. It is 0 until a restore, and rises with each that the replicas were told of.
+   * That of the newest block, as in a receipt. It is 0 until a restore, and rises with each that the replicas were told of, or that the witnesses found.
    *
    * @generated from field: uint64 era = 41;
    */
