@@ -16,3 +16,12 @@ func (r *RatesResponse) For(kind chain.Kind) uint64 {
 	}
 	return r.GetSlot()
 }
+
+// ForMove is For a move that may open a purse, which is a key's account of another asset than dollars.
+// That takes a place in the inbox as a transfer does, whatever the kind.
+func (r *RatesResponse) ForMove(kind chain.Kind, opensPurse bool) uint64 {
+	if opensPurse && !kind.Fuelled() {
+		return max(r.For(kind), r.GetTransferSlot())
+	}
+	return r.For(kind)
+}

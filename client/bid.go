@@ -166,7 +166,7 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 			return 0, 0, err
 		}
 	}
-	return chooseTip(a.constants, rates, payer, move, a.client.maxTip, a.outbid), rates.For(move.Kind()), nil
+	return chooseTip(a.constants, rates, payer, move, a.client.maxTip, a.outbid), rateFor(rates, move), nil
 }
 
 // asCharged lowers a move's limit on the price of an account to what the ledger would charge,
@@ -211,10 +211,15 @@ func (a *auction) awaitBetterTip(ctx context.Context) bool {
 	return false
 }
 
+// rateFor is the going rate for each unit of a move, as it would be charged. So it opens an account if it has a limit on the price of one.
+func rateFor(rates *api.RatesResponse, move chain.Move) uint64 {
+	return rates.ForMove(move.Kind(), AccountFeeLimit(move) > 0 && !chain.Recipient(move).Asset.IsZero())
+}
+
 // chooseTip meets the going rate. A sender that has been outbid before is in a race,
 // so it bids twice as much for each time.
 func chooseTip(c chain.Constants, rates *api.RatesResponse, sender *api.Account, move chain.Move, maxTip uint64, outbid int) uint64 {
-	rate := rates.For(move.Kind())
+	rate := rateFor(rates, move)
 	units, doublings := chain.Units(move), min(outbid, 16)
 	funds := sender.GetBalance() + min(fromStake(sender, move), math.MaxUint64-sender.GetBalance())
 	most := min(maxTip, funds-min(funds, mostCost(c, move)))

@@ -63,3 +63,26 @@ func TestABidCountsTheStakeThatPaysForItsMove(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveThatOpensAPurseBidsAsATransferDoes(t *testing.T) { // bug 5051
+	rates, euros := &api.RatesResponse{Slot: 1, WithdrawalSlot: 2, TransferSlot: 7}, chain.Sum{Asset: chain.AssetID{1}, Units: 1}
+	for _, c := range []struct {
+		move chain.Move
+		want uint64
+	}{
+		{chain.Pay{InAsset: euros, MaxAccountFee: 100}, 7},
+		{chain.Withdraw{InAsset: euros, MaxAccountFee: 100}, 7},
+		{chain.Mint{Sum: euros, MaxAccountFee: 100}, 7},
+		{chain.Withdraw{InAsset: euros}, 2},
+		{chain.Pay{Amount: 1, MaxAccountFee: 100}, 1},
+	} {
+		if got := chooseTip(chain.Reference(), rates, &api.Account{Balance: 1000}, c.move, DefaultMaxTip, 0); got != c.want {
+			t.Errorf("%+v tips %d, want %d", c.move, got, c.want)
+		}
+	}
+	sale := newSelling(FastExit{AccountFee: 100})
+	sale.InAsset.Asset.ID, sale.InAsset.Asset.Symbol = euros.Asset, "EUR"
+	if got := sale.tip(rates, DefaultMaxTip); got != 8 {
+		t.Errorf("a sale that opens a purse tips %d", got)
+	}
+}

@@ -211,7 +211,7 @@ func newSelling(x FastExit) *selling {
 
 // tip is a cent above the going rate, since a quoted withdrawal bids for the next block only.
 func (s *selling) tip(rates *api.RatesResponse, maxTip uint64) uint64 {
-	rate := rates.For(chain.KindWithdraw)
+	rate := rates.ForMove(chain.KindWithdraw, s.AccountFee > 0 && !s.InAsset.Asset.IsDollars())
 	if s.outbid {
 		rate = max(rate, rates.UrgentSlot)
 	}

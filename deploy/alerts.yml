@@ -312,7 +312,7 @@ groups:
             with a seat. If one is ready, see whether its parts_uploaded_total rises, and look for cannot store in the replicas' logs.
 
       - alert: AdmissionSlowed
-        expr: max by (limit) (kestrel_ledger_limit{limit=~"guard|guard_calls|amendment|block|fuel"}) == 1
+        expr: max by (limit) (kestrel_ledger_limit{limit=~"guard|guard_calls|amendment|block|fuel|sales"}) == 1
         for: 5m
         labels: {severity: ticket}
         annotations:

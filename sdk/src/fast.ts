@@ -124,7 +124,7 @@ export class Selling {
    */
   async nextTerms(rates: RatesResponse, signal?: AbortSignal): Promise<Terms | undefined> {
     if (this.#unaffordable) return undefined;
-    const going = goingRate(rates, 'withdraw');
+    const going = goingRate(rates, 'withdraw', Boolean(this.exit.asset && this.exit.accountFee));
     const rate = this.#outbid && rates.urgentSlot > going ? rates.urgentSlot : going;
     const tip = rate < this.#maxTip ? rate + 1n : this.#maxTip;
     this.#began ||= rates.height;

@@ -99,7 +99,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
   );
   const free = move.kind === 'withdraw' && !opens && tip === 0n && freeWithdrawal && !inAsset(known).some(mayUseFreeWithdrawal);
   const fee = free ? 0n : constants.moveFee + accountFee;
-  const going = goingRate(rates, move.kind);
+  const going = goingRate(rates, move.kind, Boolean(known.asset && accountFee));
   const notes = [
     opens &&
       `Nobody has paid this address ${known.asset ? `in ${known.asset.symbol} ` : ''}before, so the fee includes ${dollars(accountFee)} to open its account.`,

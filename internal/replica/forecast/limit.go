@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -14,12 +15,13 @@ const (
 	pacedDrain ledger.Limit = "amendment"
 	fullBlocks ledger.Limit = "block"
 	noFuel     ledger.Limit = "fuel"
+	noSales    ledger.Limit = "sales"
 )
 
 // Limits lists every name that a limit can have.
 func Limits() []ledger.Limit {
 	return []ledger.Limit{
-		ledger.GuardFull, ledger.EpochFull, ledger.GuardRate, ledger.GuardCalls, ledger.EpochDeposits, shortDisks, pacedDrain, fullBlocks, noFuel,
+		ledger.GuardFull, ledger.EpochFull, ledger.GuardRate, ledger.GuardCalls, ledger.EpochDeposits, shortDisks, pacedDrain, fullBlocks, noFuel, noSales,
 	}
 }
 
@@ -38,6 +40,8 @@ func (f View) Limit(l *ledger.Ledger, going rates.Rates, rationed bool) *api.Lim
 		name = fullBlocks
 	case going.CallUnit > 0:
 		name = noFuel
+	case going.WithdrawalSlot > 0: // Whatever else withdrawals can lack gives a slot a rate too.
+		name = noSales
 	default:
 		return nil
 	}
@@ -74,6 +78,8 @@ func (f View) explain(name ledger.Limit, l *ledger.Ledger) (why string, until ui
 			"Each block takes the highest bids, until traffic falls or that epoch closes.", f.Open.Number), f.endOfDrain()
 	case fullBlocks:
 		return "Blocks are full. Each takes the highest bids, until traffic falls.", 0
+	case noSales:
+		return fmt.Sprintf("Blocks have all the %d fast exits that they may. Each takes the highest bids, until traffic falls.", chain.MaxBlockSales), 0
 	default:
 		return "Calls need more steps than blocks release. Each block takes the highest bids, until traffic falls.", 0
 	}

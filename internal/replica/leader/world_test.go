@@ -11,12 +11,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/appfile"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/replica/room"
@@ -52,10 +55,13 @@ type world struct {
 	answers  map[uint64]chain.Reason
 }
 
-func newWorld(t *testing.T, blockMoves, laneBytes uint64) *world {
+func newWorld(t *testing.T, blockMoves, laneBytes uint64, changes ...func(*chain.Constants)) *world {
 	c := chain.Continuous.Base()
 	c.BlockMoves, c.LaneBytes = blockMoves, laneBytes
-	g := &genesis.Genesis{Constants: chain.Continuous.Fill(c).WithKernel(), Assets: worldAssets}
+	for _, change := range changes {
+		change(&c)
+	}
+	g := &genesis.Genesis{Constants: chain.Continuous.Fill(c).WithKernel(), Assets: worldAssets, Authority: replicatest.Account(0)}
 	g.Program.Contract = abi.KernelContract
 	for i := range worldSeats {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: replicatest.Account(i)})
@@ -72,7 +78,7 @@ func newWorld(t *testing.T, blockMoves, laneBytes uint64) *world {
 	unread := prometheus.ObserverFunc(func(float64) {})
 	w.Leader = New(Config{
 		Applied: &applied.Chain{Ledger: rules}, Room: new(room.Guard), Log: slog.New(slog.DiscardHandler),
-		HeldByMajority: func() uint64 { return 0 }, Now: func(context.Context) time.Time { return time.Time{} },
+		HeldByMajority: rules.TargetEpoch, Now: func(context.Context) time.Time { return time.Time{} },
 		Metrics: Metrics{BuildSeconds: unread, CommitSeconds: unread, PoolMoves: prometheus.NewGauge(prometheus.GaugeOpts{})},
 	}, 1)
 	w.propose = w.take
@@ -188,4 +194,35 @@ func (w *world) mustTake(ctx context.Context, term uint64, data []byte) error {
 		w.Fatalf("block %d takes %d bytes, and the log takes %d", w.rules.Height()+1, len(data), consensus.MaxEntry)
 	}
 	return w.take(ctx, term, data)
+}
+
+// stranger is a key that has no account.
+func (w *world) stranger() (key chain.Key) {
+	key[0], key[31] = 's', 1
+	binary.LittleEndian.PutUint64(key[1:], w.sent)
+	return key
+}
+
+func deployment(pieces int) chain.Deploy {
+	return chain.Deploy{Image: string(appfile.Image{Code: make([]byte, pieces*abi.DataSize)}.File()), Room: chain.Room{MaxFee: math.MaxUint32}}
+}
+
+// deploy takes a block.
+func (w *world) deploy() chain.AppID {
+	w.send(0, 0, deployment(1))
+	w.commit(hearing.Lane{})
+	return w.rules.ApplicationAt(1).ID
+}
+
+// rates are what a client would be told now.
+func (w *world) rates() *api.RatesResponse {
+	return &api.RatesResponse{
+		Slot: w.going.Slot, CallUnit: w.going.CallUnit, WithdrawalSlot: w.going.WithdrawalSlot, TransferSlot: w.going.TransferSlot,
+		Limit: forecast.Of(w.rules, forecast.Observed{}).Limit(w.rules, w.going, false),
+	}
+}
+
+func (w *world) saved(salt uint64) bool {
+	reason, answered := w.answers[salt]
+	return answered && reason == chain.OK
 }

@@ -36,17 +36,39 @@ func (p *Pool[T]) Shrink(refused int) bool {
 	return had > 0
 }
 
-// spaceAside is what users must leave of a draft that has the seats' moves.
-func (p *Pool[T]) spaceAside(d *ledger.Draft) ledger.Space {
-	s := d.SpaceForPages(p.ending.Pages + p.users.mostPages(min(p.ending.OfferMessages, d.Room())))
-	s.Bytes = max(s.Bytes+p.ending.Bytes+EndingBytes, d.BytesLeft()-p.mostForUsers)
-	return s
+// setAside comes before the first user's move. Users may have at most so many bytes.
+func (f *filling[T]) setAside(mostForUsers int) {
+	f.aside = f.draft.SpaceForPages(f.mostPages())
+	f.aside.Bytes = max(f.aside.Bytes+f.ending.Bytes+EndingBytes, f.draft.BytesLeft()-mostForUsers)
+	f.draft.SetAside(f.aside)
 }
 
-// mostPages bounds the pages that pay and refund so many of the moves that wait.
-func (u *userLane[T]) mostPages(messages int) int {
-	pages := func(records int) int { return int(chain.Pages(uint32(min(records, messages)))) }
-	withdrawals := u.queues[freeQueue].len() + u.queues[withdrawalQueue].len() + u.queues[quotedQueue].len()
-	others := u.queues[transferQueue].len()
-	return min(pages(withdrawals+others)+pages(others), pages(messages)+1)
+// freeSpareSlots gives users those that were set aside for pages which the block, as far as it has come, cannot have.
+func (f *filling[T]) freeSpareSlots() {
+	f.aside.Slots = min(f.aside.Slots, f.mostPages())
+	f.draft.SetAside(f.aside)
+}
+
+// mostPages bounds the pages of the ending, whichever of the waiting moves the block goes on to take.
+func (f *filling[T]) mostPages() int {
+	open, _ := f.ledger.Epoch(f.ledger.OpenEpoch())
+	more := min(f.draft.Room()+f.aside.Slots, f.ending.OfferMessages-int(open.Messages))
+	if more < 0 {
+		return f.ending.Pages
+	}
+	pages := func(records uint32, queues ...queueID) int {
+		waiting := 0
+		for _, q := range queues {
+			waiting += f.lane.queues[q].len()
+		}
+		return int(chain.Pages(records + uint32(min(waiting, more))))
+	}
+	apart := pages(open.Withdrawals, freeQueue, withdrawalQueue, quotedQueue, transferQueue) + pages(open.Deposits, depositQueue)
+	return f.ending.Pages + min(apart, int(chain.Pages(open.Withdrawals+open.Deposits+uint32(more)))+1)
+}
+
+// holdBytes keeps from the moves to come the bytes of so many free withdrawals, or half of those that are left.
+func (f *filling[T]) holdBytes(free int) {
+	f.draft.SetAside(f.aside)
+	f.draft.SetAside(ledger.Space{Slots: f.aside.Slots, Bytes: f.aside.Bytes + min(free*chain.MaxUnsoldSize, f.draft.BytesLeft()/2)})
 }

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -12,7 +11,7 @@ import (
 
 // fill gives the rest of a block to users, and returns the answers for every
 // move that has left the lane since the last block.
-func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft, turnAway func(*ledger.Ledger, chain.Entry) chain.Reason) []Answer[T] {
+func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft, turnAway func(*ledger.Ledger, chain.Entry) chain.Reason, ending Ending, mostBytes int) []Answer[T] {
 	if u.period != l.Period() {
 		u.period = l.Period()
 		u.promoteFree(l)
@@ -23,8 +22,9 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft, turnAway func(*led
 	u.answers = slices.Grow(u.answers, likely)
 	f := filling[T]{
 		lane: u, ledger: l, draft: d, height: l.Height() + 1, turnAway: turnAway, failed: map[chain.Account]bool{},
-		steps: mostCallSteps(l), common: commonSteps(l.Constants()), withheld: slotsWithheld(l),
+		steps: mostCallSteps(l), common: commonSteps(l.Constants()), withheld: slotsWithheld(l), ending: ending,
 	}
+	f.setAside(mostBytes)
 	f.serveAll()
 
 	u.dropQuoted()
@@ -48,6 +48,9 @@ type filling[T any] struct {
 	common   uint64 // See commonSteps.
 	withheld int    // So many of its slots stay empty; see disputed.go.
 
+	ending Ending
+	aside  ledger.Space // for the ending; see budget.go
+
 	queues [queueCount]progress[T]
 	// kept is the steps of the first call that lacked room in this block, which lower calls must leave. It is 0 if none did.
 	kept uint64
@@ -60,10 +63,19 @@ type filling[T any] struct {
 
 // progress is how far a block has come in one queue.
 type progress[T any] struct {
-	taken   []uint64     // the bids that the queue has given it
+	taken   []winner[T]
 	passed  *userMove[T] // This move and those before it stay in the queue for now.
 	stopped bool         // The queue gives the block nothing more.
 	fetched int          // The accounts of so many more moves are in the processor's cache.
+
+	lacks   [ledger.ResourceCount]lack // of the moves that it has left out
+	tooMany uint32                     // The block has fewer places left than this for the queue, unless this is 0.
+}
+
+// winner is a move that the block has taken. It repeats the bid, so that most prices need not read the move.
+type winner[T any] struct {
+	bid  uint64
+	move *userMove[T]
 }
 
 // serveAll shares the block between the free withdrawals and the bidders.
@@ -81,13 +93,22 @@ func (f *filling[T]) serveAll() {
 	if f.ledger.Limit() == ledger.GuardRate || f.ledger.Paced() { // Bidders would use up that room long before their half of the slots.
 		sure = max(sure, min(half, most, int(messages)/2))
 	}
-	f.serveQuotedFirst(min(f.room()-min(half, most, free.len()), int(messages)-min(sure, free.len()), u.ration.Paid/2))
+	held := min(half, most, free.len())
+	f.holdBytes(held)
+	f.serveQuotedFirst(min(f.room()-held, int(messages)-min(sure, free.len()), u.ration.Paid/2))
+	f.holdBytes(0)
 	taken := f.serve(sure, freeQueue)
-	f.serve(f.room()-min(half-taken, most-taken, free.len()), paying...)
+	held = min(half-taken, most-taken, free.len())
+	f.holdBytes(held)
+	f.serve(f.room()-held, paying...)
 
-	// Each side may then have what the other has left.
-	f.serve(min(f.room(), most-taken), freeQueue)
+	// Each side may then have what the other has left, and what the pages turn out not to need.
+	f.holdBytes(0)
+	taken += f.serve(min(f.room(), most-taken), freeQueue)
+	f.freeSpareSlots()
+	f.reconsider()
 	f.serve(f.room(), paying...)
+	f.serve(min(f.room(), most-taken), freeQueue)
 }
 
 // mostFree is how many free withdrawals the next block may hold. They need not wait
@@ -123,7 +144,7 @@ func (f *filling[T]) serve(slots int, queues ...queueID) (taken int) {
 			break
 		}
 		if taken+m.slots > slots {
-			f.queues[m.queue].passed = m
+			f.pass(m, ledger.Slots)
 		} else if f.try(m) {
 			taken += m.slots
 		}
@@ -148,7 +169,9 @@ func (f *filling[T]) head(q queueID) (head *userMove[T]) {
 	}
 	largest := f.largestWorthTrying(q)
 	waiting.after(at.passed, func(m *userMove[T]) bool {
-		if m.steps > largest || f.expiresBeforeItFits(m) || f.spent(m) {
+		if lack := f.knownLack(m, largest); lack != ledger.NoResource {
+			f.pass(m, lack)
+		} else if f.spent(m) {
 			at.passed = m
 		} else {
 			head = m
@@ -186,15 +209,16 @@ func (f *filling[T]) try(m *userMove[T]) bool {
 		f.queues[m.queue].stopped = true
 		return false
 	}
-	reason := chain.Busy
-	if m.steps <= f.steps && m.needsCommonSteps() <= f.commonStepsLeft() {
-		reason = f.draft.TryPrepared(&m.Prepared)
+	if lack := f.lackByPolicy(m); lack != ledger.NoResource {
+		f.postpone(m, lack)
+		return false
 	}
+	reason := f.draft.TryPrepared(&m.Prepared)
 	switch reason {
 	case chain.OK:
 		f.take(m)
 	case chain.Busy:
-		f.postpone(m)
+		f.postpone(m, f.draft.Lacks(&m.Prepared))
 	default:
 		f.noteVoid(m)
 		f.lane.answer(m, chain.Receipt{Reason: reason})
@@ -236,7 +260,7 @@ func (f *filling[T]) refusal(m *userMove[T]) chain.Reason {
 // take accounts for a move that is in the block.
 func (f *filling[T]) take(m *userMove[T]) {
 	u, at := f.lane, &f.queues[m.queue]
-	f.steps, at.taken = f.steps-m.steps, append(at.taken, m.bid())
+	f.steps, at.taken = f.steps-m.steps, append(at.taken, winner[T]{m.bid(), m})
 	if f.saving {
 		u.spare -= m.steps
 	}
@@ -245,21 +269,4 @@ func (f *filling[T]) take(m *userMove[T]) {
 	}
 	u.spendRation(m)
 	u.saved(m, f.height)
-}
-
-// postpone leaves a move that does not fit for a later block, and decides whether the rest of its queue must wait too.
-func (f *filling[T]) postpone(m *userMove[T]) {
-	at := &f.queues[m.queue]
-	switch _, released := f.ledger.Room(); {
-	case m.slots > 1 && m.steps <= min(f.steps, f.draft.LargestCall()):
-		at.stopped = true // The inbox has only a few places left, so trying the rest would be work for nothing.
-	case m.queue.fuelled() && m.steps <= released:
-		// A call whose steps are released lacks only room in this block. If it held up the
-		// others, then one that is outbid in every block would do so for ever, and never pay.
-		at.passed, f.kept = m, cmp.Or(f.kept, m.steps)
-	case m.queue.fuelled():
-		f.saveFor(m, released)
-	default:
-		at.stopped = true
-	}
 }

@@ -117,8 +117,7 @@ func (p *Pool[T]) Draft(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
 	answers = append(answers, p.amending.fill(d, l.Height()+1)...)
-	d.SetAside(p.spaceAside(d))
-	answers = append(answers, p.users.fill(l, d, p.turnAway)...)
+	answers = append(answers, p.users.fill(l, d, p.turnAway, p.ending, p.mostForUsers)...)
 	d.SetAside(ledger.Space{})
 	if p.last != nil {
 		p.last(d)

@@ -4,11 +4,21 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// A block's price of entry is a cent above the marginal bid for whatever ran out: slots, room in the inbox, or steps for calls.
+// Whatever has run out gets a price of entry, which is a cent above the marginal bid among those that compete for it.
 // A bid costs nothing until it is taken. So those that wait set only the rate of their own queue, and the best of them sets none.
+// An epoch's deposits have no price, since no bid gets another in.
+
+var (
+	fuelled = []queueID{callQueue, deploymentQueue}
+	// These share the inbox and the guard.
+	inInbox = []queueID{quotedQueue, withdrawalQueue, transferQueue, depositQueue, callQueue, deploymentQueue}
+)
 
 // price is asked once the block is filled.
 func (f *filling[T]) price() (p rates.Rates) {
@@ -29,30 +39,123 @@ func (f *filling[T]) price() (p rates.Rates) {
 		p.UrgentSlot = paid[len(paid)-least] + 1
 	}
 
-	// The next block that has room in the inbox has at least this much for bidders.
-	room := max(min(least, int(c.PlacesReserve())/2), 1)
-	if f.queues[freeQueue].stopped {
+	if bytes := f.lackOf(ledger.Bytes, paying...); bytes.found() {
+		bytes.most *= 2 // Bidders have two turns, and shorter moves with any bid may end each.
+		p.Slot = max(p.Slot, displace(ledger.Bytes, bytes, f.winners(paying...)))
+	}
+	if free := &f.queues[freeQueue]; free.stopped || free.lacks[ledger.Bytes].found() {
 		p.Slot = max(p.Slot, 1)
 	}
-	if f.queues[withdrawalQueue].stopped || f.queues[quotedQueue].stopped {
-		p.Slot = max(p.Slot, outbid(f.bidsTaken(quotedQueue, withdrawalQueue, transferQueue)))
-		p.WithdrawalSlot = u.marginalPlace(withdrawalQueue, room)
+	// The next block that has room in the inbox has at least this much for bidders.
+	f.pricePlaces(&p, max(min(least, int(c.PlacesReserve())/2), 1))
+	if len(f.queues[quotedQueue].taken) == chain.MaxBlockSales {
+		p.WithdrawalSlot = max(p.WithdrawalSlot, outbid(f.bidsTaken(quotedQueue)))
 	}
-	if f.queues[transferQueue].stopped {
-		p.Slot = max(p.Slot, outbid(f.bidsTaken(transferQueue)))
-		p.TransferSlot = u.marginalPlace(transferQueue, room)
-	}
-
-	// One call can be alone in its block, so if the price followed those taken, every caller would raise it for the next.
-	steps := min(c.ReleasedSteps(rates.Hold), c.BlockSteps)
-	p.CallUnit = u.marginal(steps, func(m *userMove[T]) uint64 { return m.steps }, callQueue, deploymentQueue)
+	f.priceCalls(&p)
 	return p
+}
+
+// pricePlaces sets the rates of those who wait for places in the inbox, of which the next block may have as few as room.
+func (f *filling[T]) pricePlaces(p *rates.Rates, room int) {
+	if f.queues[withdrawalQueue].stopped || f.lackOf(ledger.WithdrawalPlaces, quotedQueue).found() {
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(quotedQueue, withdrawalQueue, transferQueue, depositQueue)))
+		p.WithdrawalSlot = f.lane.marginalPlace(room, withdrawalQueue)
+	}
+	rivals := []queueID{transferQueue, depositQueue}
+	if f.queues[depositQueue].lacks[ledger.Deposits].found() {
+		rivals = rivals[:1]
+	}
+	if places := f.lackOf(ledger.CommonPlaces, quotedQueue, transferQueue, depositQueue); places.found() || f.queues[transferQueue].stopped {
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(transferQueue, depositQueue)))
+		p.TransferSlot = max(f.lane.marginalPlace(room, rivals...), displace(ledger.CommonPlaces, places, f.commonWinners()))
+	}
+}
+
+// priceCalls sets the rate of the moves that need steps. Only those can need many slots or places at once, so only they pay for that.
+func (f *filling[T]) priceCalls(p *rates.Rates) {
+	u, c := f.lane, f.ledger.Constants()
+	// One call can be alone in its block, so if the price followed only that, every caller would raise it for the next.
+	p.CallUnit = u.marginal(min(c.ReleasedSteps(rates.Hold), c.BlockSteps), func(m *userMove[T]) uint64 { return m.steps }, fuelled...)
+	var shares []share
+	for _, w := range f.winners(fuelled...) {
+		shares = append(shares, share{w.bid, w.move.steps})
+	}
+	u.fuelPaid[f.height%rates.Hold] = lowestQuarter(shares)
+	if f.lackOf(ledger.Steps, fuelled...).found() {
+		p.CallUnit = max(p.CallUnit, 1)
+		// A few small calls have not taken the steps that others wait for, whatever they tipped.
+		if paid := lowestQuarter(slices.Clone(u.fuelPaid[:])); paid.steps >= c.ReleasedSteps(1)/2 {
+			p.CallUnit = max(p.CallUnit, paid.bid+1)
+		}
+	}
+	if slots := f.lackOf(ledger.Slots, fuelled...); slots.found() {
+		p.Slot, p.CallUnit = max(p.Slot, 1), max(p.CallUnit, displace(ledger.Slots, slots.beyond(uint64(f.room())), f.winners(paying...)))
+	}
+	if places := f.lackOf(ledger.CommonPlaces, fuelled...); places.found() {
+		left, _ := f.ledger.RoomForCalls()
+		p.Slot, p.CallUnit = max(p.Slot, 1), max(p.CallUnit, displace(ledger.CommonPlaces, places.beyond(left), f.commonWinners()))
+	}
+}
+
+// share is some steps, and what was bid for each unit of them.
+type share struct{ bid, steps uint64 }
+
+// lowestQuarter gives all the steps of some shares, and the highest bid for the cheapest quarter of those.
+// Small calls fill what large ones leave, so the lowest bid of all says little.
+func lowestQuarter(shares []share) (sum share) {
+	slices.SortFunc(shares, func(a, b share) int { return cmp.Compare(a.bid, b.bid) })
+	for _, s := range shares {
+		sum.steps += s.steps
+	}
+	for i, below := 0, uint64(0); 4*below < sum.steps; i++ {
+		sum.bid, below = shares[i].bid, below+shares[i].steps
+	}
+	return sum
+}
+
+// displace beats enough of some winners to make room for the largest move that lacked a resource, or else for the smallest.
+// If they hold too little even for that, they are not what kept it out, and it is 1.
+func displace[T any](r ledger.Resource, wanted lack, winners []winner[T]) uint64 {
+	rate, freed := uint64(1), uint64(0)
+	for _, w := range winners {
+		before := freed
+		if freed += w.move.need(r); freed >= wanted.most {
+			return w.bid + 1
+		} else if before < wanted.least && freed >= wanted.least {
+			rate = w.bid + 1
+		}
+	}
+	return rate
+}
+
+// winners lists the moves that the block took from some queues, the lowest bid first.
+func (f *filling[T]) winners(queues ...queueID) (all []winner[T]) {
+	for _, q := range queues {
+		all = append(all, f.queues[q].taken...)
+	}
+	slices.SortFunc(all, func(a, b winner[T]) int { return cmp.Compare(a.bid, b.bid) })
+	return all
+}
+
+// commonWinners are the winners that hold places which any move could have had. The lowest withdrawals hold the reserve.
+func (f *filling[T]) commonWinners() []winner[T] {
+	c := f.ledger.Constants()
+	reserve := int(max(c.BlockReserve()/abi.BasicAllowance, c.PlacesReserve())) - len(f.queues[freeQueue].taken)
+	return slices.DeleteFunc(f.winners(inInbox...), func(w winner[T]) bool {
+		if !w.move.needs.Reserve {
+			return false
+		}
+		reserve--
+		return reserve >= 0
+	})
 }
 
 // bidsTaken lists the bids that the block took from some queues, the lowest first.
 func (f *filling[T]) bidsTaken(queues ...queueID) (bids []uint64) {
 	for _, q := range queues {
-		bids = append(bids, f.queues[q].taken...)
+		for _, w := range f.queues[q].taken {
+			bids = append(bids, w.bid)
+		}
 	}
 	slices.Sort(bids)
 	return bids
@@ -67,8 +170,8 @@ func outbid(bids []uint64) uint64 {
 }
 
 // marginalPlace beats the bid that is to take the last of so many places. It takes two to set a price, since one may be void.
-func (u *userLane[T]) marginalPlace(q queueID, places int) uint64 {
-	return u.marginal(uint64(max(places, 2)), func(*userMove[T]) uint64 { return 1 }, q)
+func (u *userLane[T]) marginalPlace(places int, queues ...queueID) uint64 {
+	return u.marginal(uint64(max(places, 2)), func(*userMove[T]) uint64 { return 1 }, queues...)
 }
 
 // mostPriced bounds the moves that a price looks at, so that no crowd makes a block slow to build.

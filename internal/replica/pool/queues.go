@@ -7,6 +7,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // A bid is paid only if its move is taken, so bids for room that has run out cost nothing. They must not
@@ -15,10 +16,11 @@ type queueID uint8
 
 const (
 	// These bid against each other for the slots of a block.
-	quotedQueue     queueID = iota // withdrawals that carry quotes; see quoted.go
+	quotedQueue     queueID = iota // withdrawals that carry quotes, whatever else they need; see quoted.go
 	plainQueue                     // moves that need only a slot
 	withdrawalQueue                // These may use the inbox's reserve.
-	transferQueue                  // transfers and deposits, which may not
+	transferQueue                  // These may not: transfers, and moves that open a purse.
+	depositQueue                   // Nor may these, and an epoch takes only so many.
 	callQueue                      // calls and purchases of room, which wait for steps
 	deploymentQueue                // These wait for steps too, but are too long for that queue.
 
@@ -33,25 +35,23 @@ const (
 )
 
 // paying lists the queues whose moves bid against each other.
-var paying = []queueID{quotedQueue, plainQueue, withdrawalQueue, transferQueue, callQueue, deploymentQueue}
+var paying = []queueID{quotedQueue, plainQueue, withdrawalQueue, transferQueue, depositQueue, callQueue, deploymentQueue}
 
 // queueFor is where a move waits, unless it is free.
-func queueFor(move chain.Move, opensPurse bool) queueID {
-	if opensPurse && !move.Kind().Fuelled() { // It needs a transfer's room, and must hold up no move that needs less.
-		return transferQueue
-	}
-	switch move.Kind() {
-	case chain.KindWithdraw:
-		if chain.Quoted(move) {
-			return quotedQueue
-		}
-		return withdrawalQueue
-	case chain.KindTransfer, chain.KindDeposit:
-		return transferQueue
-	case chain.KindCall, chain.KindRoom:
-		return callQueue
-	case chain.KindDeploy:
+func queueFor(move chain.Move, needs ledger.Needs) queueID {
+	switch {
+	case needs.Sale:
+		return quotedQueue
+	case needs.Deposit:
+		return depositQueue
+	case needs.Fuel && move.Kind() == chain.KindDeploy:
 		return deploymentQueue
+	case needs.Fuel:
+		return callQueue
+	case needs.Reserve:
+		return withdrawalQueue
+	case needs.Places > 0:
+		return transferQueue
 	}
 	return plainQueue
 }

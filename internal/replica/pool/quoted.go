@@ -11,7 +11,7 @@ import (
 // nothing else. They reserve none of a provider's money, or a seller could tie it all up with
 // one quote. And they bid for the next block only, so no queue of void ones can build up.
 
-// serveQuotedFirst applies those quoted withdrawals that would win one of so many slots
+// serveQuotedFirst applies those quoted withdrawals that would win one of so many slots, and their bytes,
 // whatever became of the other bids. The block's other moves then cannot void their quotes.
 // The rest still bid with the others, in their order.
 func (f *filling[T]) serveQuotedFirst(slots int) {
@@ -19,15 +19,15 @@ func (f *filling[T]) serveQuotedFirst(slots int) {
 		return
 	}
 	rivals := f.bestBids(slots)
-	for taken, ahead := 0, 0; ; {
+	for taken, ahead, bytesAhead := 0, 0, 0; ; {
 		m := f.best(quotedQueue)
 		if m == nil {
 			return
 		}
 		for ahead < len(rivals) && rivals[ahead].before(m.rank) {
-			ahead++
+			ahead, bytesAhead = ahead+1, bytesAhead+rivals[ahead].Size()
 		}
-		if taken+ahead >= slots {
+		if taken+ahead >= slots || bytesAhead+m.Size() > f.draft.BytesLeft() {
 			return
 		}
 		if f.try(m) {

@@ -12,11 +12,11 @@ import (
 // saveFor keeps three quarters of each block's new steps for a call whose own are not yet released. If it kept none, small
 // calls with low bids would use them up, and a large one would never fit. If it kept all, a call that has paid nothing yet,
 // and that its sender can still void, would stop every other.
-func (f *filling[T]) saveFor(m *userMove[T], released uint64) {
+func (f *filling[T]) saveFor(released uint64) {
 	if !f.saving {
 		f.lane.spare = min(f.lane.spare+f.ledger.Constants().ReleasedSteps(1)/4, released)
 	}
-	f.queues[m.queue].passed, f.saving = m, true
+	f.saving = true
 }
 
 // mostSavedFor is the largest call for which lower bids wait while steps are released. On an hourly chain a
@@ -61,8 +61,8 @@ func (f *filling[T]) commonStepsLeft() uint64 { return f.common - min(f.common, 
 
 // needsCommonSteps is how many of those a move takes.
 func (m *userMove[T]) needsCommonSteps() uint64 {
-	if kind := m.Move.Kind(); kind == chain.KindTransfer || kind == chain.KindDeposit {
-		return abi.BasicAllowance
+	if m.needs.Fuel || m.needs.Reserve {
+		return m.steps
 	}
-	return m.steps
+	return uint64(m.needs.Places) * abi.BasicAllowance
 }

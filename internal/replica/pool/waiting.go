@@ -12,8 +12,9 @@ type userMove[T any] struct {
 	queue   queueID
 	way     way
 	forSeat seatMoves
-	cost    uint64 // So much of its sender's balance is held for it.
-	held    uint64 // So much of its purse's is, if it spends another asset on the ledger.
+	cost    uint64       // So much of its sender's balance is held for it.
+	held    uint64       // So much of its purse's is, if it spends another asset on the ledger.
+	needs   ledger.Needs // as it was admitted; they can only have fallen since
 	slots   int
 	steps   uint64 // It is 0 unless its queue is fuelled.
 

@@ -36,7 +36,7 @@ func (l *Ledger) Limit() Limit {
 		return GuardRate // The bucket holds no more than one block gives it.
 	case c.Kernel() && l.unrecorded().steps+c.BlockSteps > c.FuelSteps():
 		return GuardCalls
-	case c.Rolling() && l.open().Deposits >= chain.MaxEpochDeposits:
+	case l.DepositsFull():
 		return EpochDeposits
 	}
 	return NoLimit

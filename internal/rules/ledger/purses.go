@@ -122,8 +122,8 @@ func (d *Draft) open(key chain.Key, o opening) {
 	}
 }
 
-// hasRoom reports whether a block can take all of a move's messages, with those that the ledger adds.
-func hasRoom(v view, used usage, t *terms) bool {
+// lackInInbox is what a block lacks for all of a move's messages, with those that the ledger adds.
+func lackInInbox(v view, used usage, t *terms) Resource {
 	before := uint64(len(t.before))
 	switch {
 	case t.opens.purse != 0 && (t.message == nil || !t.message.Fuelled()):
@@ -131,15 +131,15 @@ func hasRoom(v view, used usage, t *terms) bool {
 		if t.message != nil {
 			before++
 		}
-		return fits(v, used, chain.Message{Kind: abi.Transfer, Allowance: abi.BasicAllowance}, before, 0)
+		return lackFor(v, used, chain.Message{Kind: abi.Transfer, Allowance: abi.BasicAllowance}, before, 0)
 	case t.message == nil:
-		return true
+		return NoResource
 	}
 	added := uint64(min(t.opens.purse, 1))
 	if needsBlockMessage(used, *t.message, v.Accounts()+t.opens.count()) {
 		added++
 	}
-	return fits(v, used, *t.message, before, added)
+	return lackFor(v, used, *t.message, before, added)
 }
 
 // checkOwners fails if a purse's key has no dollar account. Only a genesis can have such a purse.

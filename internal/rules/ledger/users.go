@@ -113,8 +113,7 @@ type Estimate struct {
 	// Purse is zero unless the move's source is one. The move then takes Units from its ledger balance.
 	Purse Account
 	Units uint64
-	// OpensPurse says that it needs room in the inbox as a transfer does, whatever its kind.
-	OpensPurse bool
+	Needs Needs
 }
 
 // Estimate checks a user move that has passed Screen, as a draft would. It leaves
@@ -136,7 +135,7 @@ func (l *Ledger) EstimatePrepared(e *Prepared) (Estimate, chain.Reason) {
 	if e.Move.Kind() == chain.KindUnstake && l.disarms(e.Sender, t.staked) {
 		return Estimate{}, chain.Locked
 	}
-	estimate := Estimate{Cost: t.cost(), Free: t.free, Units: t.units, OpensPurse: t.opens.purse != 0}
+	estimate := Estimate{Cost: t.cost(), Free: t.free, Units: t.units, Needs: t.needs()}
 	if t.source.Asset != 0 {
 		estimate.Purse = t.source
 	}
@@ -151,9 +150,7 @@ func checkUserMove(v view, used usage, e chain.Entry, id chain.MoveID) (effect, 
 	switch {
 	case reason != chain.OK:
 		return nil, reason
-	case used.moves+uint64(len(t.before)) >= v.Constants().BlockMoves,
-		!hasRoom(v, used, &t),
-		chain.Quoted(e.Move) && used.sales == chain.MaxBlockSales:
+	case lackOf(v, used, &t, e.Move) != NoResource:
 		return nil, chain.Busy
 	}
 	move, named := e.Move, e.Reference // The whole entry would go to the heap.

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/signer"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
@@ -179,13 +180,16 @@ func (w *Wallet) deliverPatiently(ctx context.Context, j *job) (chain.Receipt, e
 func (w *Wallet) awaitCalm(ctx context.Context, kind chain.Kind) error {
 	for told := false; wait.For(ctx, w.Timeout); told = true {
 		rates, crowded := w.crowding(ctx)
-		if !crowded {
+		// Fuel and an epoch's deposits can run out while slots are to spare.
+		noFuel := kind.Fuelled() && rates.GetCallUnit() > 0
+		noDeposits := kind == chain.KindDeposit && rates.GetLimit().GetName() == string(ledger.EpochDeposits)
+		if !crowded && !noFuel && !noDeposits {
 			break
 		}
 		if !told && rates.Limit != nil {
 			w.note("%s", rates.Limit.Why)
 		}
-		if !told {
+		if !told && !noDeposits {
 			w.note("It is waiting its turn, and this command keeps trying. To skip the queue takes a tip of %s, from the ledger balance and within --max-tip.",
 				phrase.Dollars(rates.For(kind)))
 		}
