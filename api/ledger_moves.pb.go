@@ -1027,8 +1027,8 @@ type RatesResponse struct {
 	CallUnit uint64 `protobuf:"varint,3,opt,name=call_unit,json=callUnit,proto3" json:"call_unit,omitempty"`
 	// A slot's rate if the next block were to leave bidders the least room that it can.
 	UrgentSlot uint64 `protobuf:"varint,4,opt,name=urgent_slot,json=urgentSlot,proto3" json:"urgent_slot,omitempty"`
-	// These outbid those who wait for room in the inbox. A withdrawal needs the first, and a
-	// transfer or a deposit the second, if that is more than `slot`.
+	// These outbid those who wait for room in the inbox, and the first also those who bid for a block's sales. A withdrawal needs
+	// the first, if that is more than `slot`. A transfer, a deposit, and any move but a call that opens a purse need the second likewise.
 	WithdrawalSlot uint64 `protobuf:"varint,5,opt,name=withdrawal_slot,json=withdrawalSlot,proto3" json:"withdrawal_slot,omitempty"`
 	TransferSlot   uint64 `protobuf:"varint,6,opt,name=transfer_slot,json=transferSlot,proto3" json:"transfer_slot,omitempty"`
 	// Set while moves wait to be saved. Under some limits no tip helps, and it then says so.

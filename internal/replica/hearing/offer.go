@@ -18,7 +18,7 @@ import (
 // Nothing is promised of an offer. No round waits for it, and no turn, slot or bucket depends on a reply.
 // A seat that does not reply votes on the committed epoch, as if there had been no offer. A reply that is too late for the appendix goes in the next block.
 //
-// No signature is checked here. The leader or the rules check each, and a seat that sends a false one only spoils the offer, as it could by silence.
+// The rules check the signatures, all at once. If they have found a false one, each is checked here too, and a false one counts as silence.
 
 const (
 	// mostMisses is how many offers in a row may fail before the leader stops waiting. It goes on making them, and waits again once one would have succeeded.
@@ -41,6 +41,8 @@ type Offer struct {
 	Inputs         chain.Hash    // See chain.InputsDigest.
 	Awaited        []chain.Key   // These are their owners.
 	Patience       time.Duration // The votes are of use for so long.
+	// Unless Genuine is nil, it reports whether a seat has signed its vote.
+	Genuine func(owner chain.Key, vote chain.Tally) bool
 }
 
 // Acceptance is every awaited seat's vote on an offer, with the pages that came with those.
@@ -233,6 +235,9 @@ func (h *Hearer) takeOfferedVote(owner chain.Key, m chain.Tally) {
 	}
 	o := h.lead.offering
 	if m.Vote.Start != o.Start || m.Vote.Epochs[0].Inputs != o.Inputs || !slices.Contains(o.Awaited, owner) {
+		return
+	}
+	if o.Genuine != nil && !o.Genuine(owner, m) {
 		return
 	}
 	o.untallied[owner] = m

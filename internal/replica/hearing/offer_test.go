@@ -12,7 +12,7 @@ import (
 
 // offerTo is an offer of epoch 3, which has one page.
 func offerTo(electors ...chain.Key) Offer {
-	return Offer{seatwire.Offer{Epoch: 3, Start: inputs.Start, Packed: make([]byte, 1000), Pages: []uint32{0}}, chain.Hash{3}, electors, 600 * ms}
+	return Offer{seatwire.Offer{Epoch: 3, Start: inputs.Start, Packed: make([]byte, 1000), Pages: []uint32{0}}, chain.Hash{3}, electors, 600 * ms, nil}
 }
 
 func voteOnOffer(end chain.StateRoot) chain.Tally {
@@ -45,6 +45,23 @@ func TestAnOfferIsAcceptedOnlyWithEveryElectorsVoteForOneEnd(t *testing.T) {
 	b.reply(twin, voteOnOffer(trueEnd))
 	if a := b.Accepted(); a == nil || a.Vote.Epochs[0].End != trueEnd || len(a.Pages) != 1 || len(b.pool.moves) > 0 {
 		t.Fatalf("it has accepted %+v, and pooled %d moves", a, len(b.pool.moves))
+	}
+}
+
+func TestAForgedVoteOnAnOfferCountsAsSilence(t *testing.T) { // bug 5056
+	b := leading(t, votingList())
+	lines, o := []*Line{b.connect(honest, truth), b.connect(liar(0), truth)}, offerTo(honest, liar(0))
+	o.Genuine = func(owner chain.Key, _ chain.Tally) bool { return owner == honest }
+	for i := range mostMisses + 2 {
+		if _, wait := b.MakeOffer(o, b.seats); wait != (i < mostMisses) {
+			t.Errorf("after %d spoilt offers, it is %t that the leader waits", i, wait)
+		}
+		for _, l := range lines {
+			b.reply(l, voteOnOffer(trueEnd))
+		}
+	}
+	if late := b.lead.offering.laggards(); b.Accepted() != nil || !slices.Equal(late, []chain.Key{liar(0)}) {
+		t.Errorf("it is accepted, or %v are to blame", late)
 	}
 }
 

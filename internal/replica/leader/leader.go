@@ -60,6 +60,8 @@ type Leader struct {
 
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
+	// checksOffers says that a seat has forged its vote on an offer in this term. Until then that work is left to the rules.
+	checksOffers bool
 
 	propose func(ctx context.Context, term uint64, data []byte) error // It is the Member's, but in tests.
 }

@@ -79,7 +79,10 @@ func newWorld(t *testing.T, blockMoves, laneBytes uint64, changes ...func(*chain
 	w.Leader = New(Config{
 		Applied: &applied.Chain{Ledger: rules}, Room: new(room.Guard), Log: slog.New(slog.DiscardHandler),
 		HeldByMajority: rules.TargetEpoch, Now: func(context.Context) time.Time { return time.Time{} },
-		Metrics: Metrics{BuildSeconds: unread, CommitSeconds: unread, PoolMoves: prometheus.NewGauge(prometheus.GaugeOpts{})},
+		Metrics: Metrics{
+			BuildSeconds: unread, CommitSeconds: unread, AcceptedSeconds: unread, MissedSeconds: unread,
+			PoolMoves: prometheus.NewGauge(prometheus.GaugeOpts{}),
+		},
 	}, 1)
 	w.propose = w.take
 	w.commit(hearing.Lane{}) // Quotes must name a block.
@@ -125,22 +128,21 @@ func (w *world) commit(lane hearing.Lane) {
 		w.settle(d, lane)
 	})
 	must(w.T, w.commitBlock(w.Context(), time.Time{}, func(d *ledger.Draft) { w.place(d, lane) }, func(b *chain.Block) *chain.Block {
-		if o, worthwhile := offerOf(w.rules, b); worthwhile && w.prompt {
-			return w.accept(b, o)
-		}
-		return b
+		return w.offer(w.Context(), w, lane, b, time.Now().Add(time.Hour))
 	}))
 }
 
-func (w *world) accept(b *chain.Block, o hearing.Offer) *chain.Block {
+// Offer implements offerer.
+func (w *world) Offer(_ context.Context, o hearing.Offer) *hearing.Acceptance {
+	if !w.prompt {
+		return nil
+	}
 	vote := chain.Vote{First: o.Epoch, Start: o.Start, Epochs: []chain.VotedEpoch{{Inputs: o.Inputs, End: w.end.Root()}}}
 	a := &hearing.Acceptance{Vote: vote, Signatures: map[chain.Key]chain.Signature{}, Pages: w.prove(o.Epoch, o.Pages)}
 	for i := range worldSeats {
 		a.Signatures[replicatest.Account(i)] = vote.Sign(w.rules.ID(), replicatest.Secret(i))
 	}
-	longer, err := w.rules.Append(b, func(d *ledger.Draft) { appendVotes(w.rules, d, a) })
-	must(w.T, err)
-	return longer
+	return a
 }
 
 func (w *world) prove(epoch uint64, numbers []uint32) (pages []chain.PayPage) {

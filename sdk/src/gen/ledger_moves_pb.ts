@@ -597,8 +597,8 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
   urgentSlot: bigint;
 
   /**
-   * These outbid those who wait for room in the inbox. A withdrawal needs the first, and a
-   * transfer or a deposit the second, if that is more than `slot`.
+   * These outbid those who wait for room in the inbox, and the first also those who bid for a block's sales. A withdrawal needs
+   * the first, if that is more than `slot`. A transfer, a deposit, and any move but a call that opens a purse need the second likewise.
    *
    * @generated from field: uint64 withdrawal_slot = 5;
    */
