@@ -17,9 +17,10 @@ func TestAnEstimateIsWhatTheMoveThenTakes(t *testing.T) {
 		tip    uint64
 		move   chain.Move
 		free   bool
+		needs  ledger.Needs
 		reason chain.Reason
 	}{
-		{sender: alice, move: chain.Withdraw{To: bob, Amount: 9}, free: true},
+		{sender: alice, move: chain.Withdraw{To: bob, Amount: 9}, free: true, needs: ledger.Needs{Places: 1, Reserve: true}},
 		{sender: alice, tip: 5, move: chain.Pay{To: stranger, Amount: 40, MaxAccountFee: 100}},
 		{sender: alice, move: chain.Pay{To: bob, Amount: funds}, reason: chain.NoFunds},
 		{sender: alice, move: chain.Stake{Amount: 2 * bond}},
@@ -30,7 +31,7 @@ func TestAnEstimateIsWhatTheMoveThenTakes(t *testing.T) {
 		e.Tip = c.tip
 		estimate, reason := w.Estimate(e)
 		_, applied := w.try(e)
-		want := ledger.Estimate{Cost: before - min(before, w.balance(c.sender)), Free: c.free}
+		want := ledger.Estimate{Cost: before - min(before, w.balance(c.sender)), Free: c.free, Needs: c.needs}
 		if estimate != want || reason != c.reason || applied[0] != c.reason {
 			t.Errorf("%+v is estimated as %+v, %v; it was %+v, %v", c.move, estimate, reason, want, applied[0])
 		}
