@@ -11,3 +11,20 @@ func (c Constants) WithWindowForVotes() Constants {
 	}
 	return c.WithVotes()
 }
+
+// GraceIsShort reports whether the chain has votes, and less than the usual grace for them.
+// A seat that is slower than its grace runs dry, and so earns no stipend, and lapses in the end.
+func (c Constants) GraceIsShort() bool { return c.Voting() && c.VoteTicks < usualGrace }
+
+// WithUsualGrace raises a short grace, and lengthens the window by the least that leaves room for that and for a brake.
+// The constants must be valid.
+func (c Constants) WithUsualGrace() Constants {
+	if !c.GraceIsShort() {
+		return c
+	}
+	c.VoteTicks = usualGrace
+	for c.Window <= usualGrace || !c.WaitBucket().HasSpare(0, 0) {
+		c.Window++
+	}
+	return c.FitWindow()
+}

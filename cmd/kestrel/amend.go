@@ -99,7 +99,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("amendment %d is pending, and this one would drop it. kestrel status shows it. Wait until it is in force, or add --replace", p.Serial-1)
 		}
 		unchanged := p.Terms.Hash()
-		window := p.Terms.Constants.Window
+		window, voted := p.Terms.Constants.Window, p.Terms.Constants.Voting()
 		if err := c.change(p.Terms, p.Genesis.Trial); err != nil {
 			return err
 		}
@@ -116,6 +116,11 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		p.SkipOldEditions()
 		if err := p.KeepDebts(ctx, ledger); err != nil {
 			return err
+		}
+		if !voted && !p.IsRepair() {
+			if err := c.keepGrace(&p.Terms.Constants, p.Genesis.Trial); err != nil {
+				return err
+			}
 		}
 		if p.Terms.Hash() == unchanged {
 			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")

@@ -154,6 +154,9 @@ func (c *initCmd) Run(context.Context) error {
 		wait = fmt.Sprintf("%d blocks of its request", b.RequestBound)
 	}
 	fmt.Printf("With links of a gigabit, a withdrawal is paid within %s. kestrel params shows the arithmetic, and what else it assumes.\n", wait)
+	if g.Constants.GraceIsShort() {
+		fmt.Printf("On this chain %s.\n", params.DescribeShortGrace(g.Constants))
+	}
 	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", g.ID(), strings.Join(setup.URLs(written.Replicas), ","))
 	if ca := c.caFile(); exists(ca) {
@@ -169,7 +172,7 @@ func (c *initCmd) Run(context.Context) error {
 	return nil
 }
 
-// planFor gives a real chain clocks in which a validator can recover. It changes none that were typed.
+// planFor gives a real chain clocks in which a validator can recover, and the usual grace. It changes none that were typed.
 func (c *initCmd) planFor(l setup.Layout) (setup.Plan, error) {
 	base := cmp.Or(c.Preset, chain.DefaultPreset).Base()
 	if l.IsTrial(c.Trial) {
@@ -177,18 +180,32 @@ func (c *initCmd) planFor(l setup.Layout) (setup.Plan, error) {
 	}
 	flags := c.withDefaultGuest(base)
 	plan, err := flags.plan("kestrel", base, chain.DefaultPreset)
-	// A longer window lets more epochs go unrecorded, which lengthens the recovery a little in turn.
-	for err == nil && c.needsBudget(l, plan) && plan.Constants.AbsenceBudget == base.AbsenceBudget {
-		more := params.AbsenceLacking(plan.Constants, plan.Constants, l.Hardware(), false)
-		if more == 0 {
+	for err == nil {
+		var changed bool
+		if base, changed, err = c.fitClocks(l, base, plan); err != nil || !changed {
 			break
 		}
-		base.AbsenceBudget, base.Window = base.AbsenceBudget+more, base.Window+more
 		plan, err = flags.plan("kestrel", base, chain.DefaultPreset)
 	}
 	plan.Trial = c.Trial
 	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
 	return plan, err
+}
+
+// fitClocks changes the constants from which a plan was made, if that lacks time for a recovery or for the usual grace.
+// A longer window lets more epochs go unrecorded, which lengthens the recovery a little in turn.
+func (c *initCmd) fitClocks(l setup.Layout, base chain.Constants, p setup.Plan) (_ chain.Constants, changed bool, _ error) {
+	if c.needsBudget(l, p) && p.Constants.AbsenceBudget == base.AbsenceBudget {
+		if more := params.AbsenceLacking(p.Constants, p.Constants, l.Hardware(), false); more > 0 {
+			base.AbsenceBudget, base.Window = base.AbsenceBudget+more, base.Window+more
+			return base, true, nil
+		}
+	}
+	lengthens, err := c.lengthensWindow(p.Constants, l.IsTrial(c.Trial))
+	if lengthens {
+		base.Window = p.Constants.WithUsualGrace().Window
+	}
+	return base, lengthens, err
 }
 
 // needsBudget is false for a trial, and for a chain whose blocks are too quick for any other, which setup.Init gives as the cause.

@@ -257,6 +257,7 @@ func (p *Proposal) Describe() string {
 		if err := p.shortBudget(p.Terms); err != nil {
 			fmt.Fprintf(&text, "Warning  Under these terms %v.\n", err)
 		}
+		text.WriteString(p.describeShortGrace())
 		if p.leavesGuestUnbounded() {
 			text.WriteString("Warning  These constants do not bound the guest, and a slow one lets a lie win. Sign only if it has been timed.\n")
 		}
