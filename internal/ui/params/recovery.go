@@ -47,19 +47,6 @@ const (
 // can be unrecorded on the default constants, even if an epoch closes in every block.
 const MostReplays = 1024
 
-// ReplayVoteBlocks is how often a validator that replays confirmed epochs hashes an end, so as to have one to vote for.
-func ReplayVoteBlocks(c chain.Constants) uint64 { return (c.Window + 9) / 10 }
-
-// hashedEnds is how many ends a recovery hashes within the absence budget: those that the ledger needs, and those
-// for its votes on the way.
-func hashedEnds(c chain.Constants) uint64 {
-	ends := uint64(chain.MaxUnpaid + 2)
-	if c.Voting() {
-		ends += 1 + c.AbsenceBudget/ReplayVoteBlocks(c)
-	}
-	return ends
-}
-
 // Recovery is the slowest return of a validator that has lost its disk. A minority of the
 // replicas is down, every other seat downloads too, every number is as random as the rules allow,
 // and the costly messages come as late as they allow.
@@ -70,7 +57,7 @@ type Recovery struct {
 
 	State, Inbox time.Duration // These are to download each.
 	History      time.Duration // This is to execute the costliest epoch on one core, while all of them hash it.
-	Epochs       time.Duration // This is what many unrecorded epochs add: their round trips, and hashing some of their ends.
+	Epochs       time.Duration // This is what many unrecorded epochs add: their round trips, and hashing the ends of the unpaid ones.
 	Budget       time.Duration // This is the absence budget, if every block is a tick.
 }
 
@@ -134,7 +121,7 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 		// An epoch's last part costs the least price however short it is.
 		inbox += float64(c.MostUnrecorded()+1) * seatwire.LeastPrice
 		trips := c.MostUnrecorded()/uint64(partclient.Outstanding*h.majority()) + c.MostUnrecorded()/parts.MostEpochHeaders + 2
-		ends := float64(hashedEnds(c)*stateBytes/32) * worstHashesPerStep * h.HashNs / float64(h.Cores)
+		ends := float64((chain.MaxUnpaid+2)*stateBytes/32) * worstHashesPerStep * h.HashNs / float64(h.Cores)
 		r.Epochs = time.Duration(trips)*roundTrip + time.Duration(ends)
 	}
 	r.InboxBytes, r.State, r.Inbox = uint64(inbox), download(float64(stateBytes)), download(inbox)

@@ -1,0 +1,31 @@
+package validator
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// Bug 5202. Stored chains have absence budgets that allow for no more hashing.
+func TestAReplayHashesMoreEndsOnlyIfAVoteCouldBringItsSeatBack(t *testing.T) {
+	const epoch, height = 50, 1000
+	for name, c := range map[string]struct {
+		seat             seatwire.Timeliness
+		toldAt, hashedAt uint64
+		hashes           bool
+	}{
+		"passed over":         {seatwire.Timeliness{Voted: 7}, height, 970, true},
+		"has just hashed one": {seatwire.Timeliness{Voted: 7}, height, 971, false},
+		"wiped, with tokens":  {seatwire.Timeliness{Tokens: 1}, height, 0, false},
+		"wiped, and slow":     {seatwire.Timeliness{Voted: epoch}, height, 0, false},
+		"not told lately":     {seatwire.Timeliness{Tokens: 1}, 900, 0, true},
+	} {
+		f := follower{hashedAt: c.hashedAt}
+		f.constants, f.agenda.Voting = new(chain.ReferenceContinuous()), true
+		f.news.Newest.Height, f.news.Timeliness, f.news.TimelyAt = height, c.seat, c.toldAt
+		if f.needsAnEndToVoteFor(epoch) != c.hashes {
+			t.Errorf("%s: it is not %t that it hashes", name, c.hashes)
+		}
+	}
+}
