@@ -339,7 +339,7 @@ type Seat struct {
 	SilentTicks uint64 `protobuf:"varint,7,opt,name=silent_ticks,json=silentTicks,proto3" json:"silent_ticks,omitempty"`
 	// Its owner has asked for the whole stake, so it makes no more claims.
 	Resigned bool `protobuf:"varint,8,opt,name=resigned,proto3" json:"resigned,omitempty"`
-	// With vote_ticks, the tokens that its bucket lacks. Each late tick takes one. At window - vote_ticks it has no veto.
+	// With vote_ticks, the tokens that its bucket lacks. Each late tick takes one. At window - vote_ticks it is empty.
 	SpentTokens uint64 `protobuf:"varint,40,opt,name=spent_tokens,json=spentTokens,proto3" json:"spent_tokens,omitempty"`
 	// With vote_ticks, the newest epoch on which it has a vote that counts.
 	VotedEpoch uint64 `protobuf:"varint,41,opt,name=voted_epoch,json=votedEpoch,proto3" json:"voted_epoch,omitempty"`
@@ -350,8 +350,16 @@ type Seat struct {
 	// With vote_ticks, the whole tokens in its bucket, and those in a full one.
 	Tokens     uint64 `protobuf:"varint,46,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	FullTokens uint64 `protobuf:"varint,47,opt,name=full_tokens,json=fullTokens,proto3" json:"full_tokens,omitempty"`
-	// With fewer tokens than this, it could lose its veto while within its budgets.
-	SafeTokens    uint64 `protobuf:"varint,48,opt,name=safe_tokens,json=safeTokens,proto3" json:"safe_tokens,omitempty"`
+	// With fewer tokens than this, it could run dry while within its budgets.
+	SafeTokens uint64 `protobuf:"varint,48,opt,name=safe_tokens,json=safeTokens,proto3" json:"safe_tokens,omitempty"`
+	// With vote_ticks, the leader settles nothing without its vote, so it has a veto. An earlier release leaves this out, and awaits just the seats that have tokens.
+	Awaited bool `protobuf:"varint,49,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// With vote_ticks, the blocks for which it has owed a vote, however many. A window of ticks can pass it over.
+	OwedBlocks uint64 `protobuf:"varint,50,opt,name=owed_blocks,json=owedBlocks,proto3" json:"owed_blocks,omitempty"`
+	// With more owed_blocks than this, it could be passed over while within its budgets.
+	SafeOwedBlocks uint64 `protobuf:"varint,51,opt,name=safe_owed_blocks,json=safeOwedBlocks,proto3" json:"safe_owed_blocks,omitempty"`
+	// With vote_ticks, the ticks for which its bucket has been empty. At lapse_ticks it loses its seat, awaited or not.
+	AbsentTicks   uint64 `protobuf:"varint,52,opt,name=absent_ticks,json=absentTicks,proto3" json:"absent_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +495,34 @@ func (x *Seat) GetFullTokens() uint64 {
 func (x *Seat) GetSafeTokens() uint64 {
 	if x != nil {
 		return x.SafeTokens
+	}
+	return 0
+}
+
+func (x *Seat) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
+func (x *Seat) GetOwedBlocks() uint64 {
+	if x != nil {
+		return x.OwedBlocks
+	}
+	return 0
+}
+
+func (x *Seat) GetSafeOwedBlocks() uint64 {
+	if x != nil {
+		return x.SafeOwedBlocks
+	}
+	return 0
+}
+
+func (x *Seat) GetAbsentTicks() uint64 {
+	if x != nil {
+		return x.AbsentTicks
 	}
 	return 0
 }
@@ -742,11 +778,13 @@ func (*SeatsRequest) Descriptor() ([]byte, []int) {
 }
 
 type SeatsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Seats         []*Seat                `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Seats  []*Seat                `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	// The newest confirmed epoch.
+	ConfirmedEpoch uint64 `protobuf:"varint,3,opt,name=confirmed_epoch,json=confirmedEpoch,proto3" json:"confirmed_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SeatsResponse) Reset() {
@@ -791,6 +829,13 @@ func (x *SeatsResponse) GetSeats() []*Seat {
 		return x.Seats
 	}
 	return nil
+}
+
+func (x *SeatsResponse) GetConfirmedEpoch() uint64 {
+	if x != nil {
+		return x.ConfirmedEpoch
+	}
+	return 0
 }
 
 type DebtsRequest struct {
@@ -1047,7 +1092,7 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\x12.\n" +
 	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
 	"\x05units\x18e \x01(\x04R\x05units\x12%\n" +
-	"\x0eexposure_units\x18f \x01(\x04R\rexposureUnits\"\xab\x03\n" +
+	"\x0eexposure_units\x18f \x01(\x04R\rexposureUnits\"\xb3\x04\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -1068,7 +1113,12 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\vfull_tokens\x18/ \x01(\x04R\n" +
 	"fullTokens\x12\x1f\n" +
 	"\vsafe_tokens\x180 \x01(\x04R\n" +
-	"safeTokens\"F\n" +
+	"safeTokens\x12\x18\n" +
+	"\aawaited\x181 \x01(\bR\aawaited\x12\x1f\n" +
+	"\vowed_blocks\x182 \x01(\x04R\n" +
+	"owedBlocks\x12(\n" +
+	"\x10safe_owed_blocks\x183 \x01(\x04R\x0esafeOwedBlocks\x12!\n" +
+	"\fabsent_ticks\x184 \x01(\x04R\vabsentTicks\"F\n" +
 	"\x12ApplicationRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x18\n" +
 	"\x06number\x18\x02 \x01(\rH\x00R\x06numberB\x04\n" +
@@ -1082,10 +1132,11 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\bdeployer\x18\x03 \x01(\tR\bdeployer\x12\x1a\n" +
 	"\bdeployed\x18\x04 \x01(\x04R\bdeployed\x12\x12\n" +
 	"\x04room\x18\x05 \x01(\x04R\x04room\"\x0e\n" +
-	"\fSeatsRequest\"O\n" +
+	"\fSeatsRequest\"x\n" +
 	"\rSeatsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
-	"\x05seats\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\x05seats\"$\n" +
+	"\x05seats\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\x05seats\x12'\n" +
+	"\x0fconfirmed_epoch\x18\x03 \x01(\x04R\x0econfirmedEpoch\"$\n" +
 	"\fDebtsRequest\x12\x14\n" +
 	"\x05asset\x18d \x01(\tR\x05asset\"\xa3\x02\n" +
 	"\rDebtsResponse\x12\x16\n" +

@@ -10,7 +10,7 @@ import (
 // An hourly chain confirms by its window alone, in every edition.
 func (c Constants) Voting() bool { return c.Has(Votes) && c.Continuous() }
 
-// usualGrace keeps the veto of a seat that is up to 80 s behind, at the reference constants. See journal/votes.md.
+// usualGrace keeps tokens in the bucket of a seat that is up to 80 s behind, at the reference constants. See journal/votes.md.
 const usualGrace = 30
 
 // WithVotes gives the usual constants of votes to a chain that has just become Voting, and leaves any other alone.
@@ -110,6 +110,9 @@ func (b WaitBucket) HasSpare(spent, silent uint64) bool {
 	full := b.Tokens(0)
 	return min(b.Tokens(spent), full-min(full, silent)) >= b.SafeTokens()+b.ShortGrace
 }
+
+// SafeOwedBlocks is for how long a seat can owe a vote, and still lose both budgets before a game could pass it over.
+func (c Constants) SafeOwedBlocks() uint64 { return c.Window - c.CensorshipBudget - c.AbsenceBudget }
 
 // MaxVotingSeats keeps a block's tallies under 1 MiB, even if each seat has votes of its own on every pending epoch.
 const MaxVotingSeats = 400

@@ -66,6 +66,18 @@ groups:
         expr: >-
           min by (owner) ((kestrel_validator_tokens - kestrel_validator_safe_tokens) * on (job, instance) group_left (owner) kestrel:validator)
           or max by (owner) (kestrel_ledger_seat_tokens - on (job, instance) group_left kestrel_ledger_bucket_safe_tokens) and kestrel:own_seat
+      - record: kestrel:seat_awaited
+        expr: >-
+          max by (owner) ((kestrel_validator_awaited and kestrel_validator_safe_tokens > 0) * on (job, instance) group_left (owner) kestrel:validator)
+          or max by (owner) (kestrel_ledger_seat_awaited) and kestrel:own_seat
+      - record: kestrel:seat_owed_blocks
+        expr: >-
+          max by (owner) (kestrel_validator_owed_blocks * on (job, instance) group_left (owner) kestrel:validator)
+          or min by (owner) (kestrel_ledger_seat_owed_blocks) and kestrel:own_seat
+      - record: kestrel:seat_absent_ticks
+        expr: >-
+          max by (owner) (kestrel_validator_absent_ticks * on (job, instance) group_left (owner) kestrel:validator)
+          or max by (owner) (kestrel_ledger_seat_absent_ticks) and kestrel:own_seat
 
       - alert: SeatHasNoValidator
         expr: kestrel:seat_ready_validators == 0
@@ -91,17 +103,66 @@ groups:
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: The seat {{ $labels.owner }} has owed a vote for {{ $value }} ticks, and withdrawals wait for it until its bucket is empty.
+          summary: The seat {{ $labels.owner }} has owed a vote for {{ $value }} ticks, and withdrawals wait for it until it votes, or misses a whole window.
           description: >-
             Its validators are down, slow or stuck, or have another end than the others. See docs/runbook/late-seat.md.
 
-      - alert: BucketBelowBudgets
-        expr: kestrel:seat_spare_tokens < 0
+      # This is the window less both budgets.
+      - alert: SeatNearlyPassedOver
+        expr: kestrel:seat_owed_blocks > 90 unless kestrel:seat_awaited == 0
         labels: {severity: page}
         annotations:
-          summary: The bucket of the seat {{ $labels.owner }} no longer covers its budgets, so it could be outvoted.
+          summary: The seat {{ $labels.owner }} has owed a vote for {{ $value }} blocks. At 300 a game passes it over, and a lie could win.
+          description: >-
+            It has less than its budgets left. Start another validator now, on a faster machine or link. See docs/runbook/late-seat.md.
+
+      - alert: SeatNotAwaited
+        expr: kestrel:seat_awaited == 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: Nobody waits for the seat {{ $labels.owner }}, so it has no veto, and the others could settle a lie at once.
+          description: >-
+            It is new, or has missed a whole window. It is awaited again once a validator of it has caught up to within a window, and
+            keeps up. See docs/runbook/late-seat.md.
+
+      # Absence goes by the bucket, so a seat can lapse though it is awaited, and gives every vote in time.
+      - alert: SeatAbsenceRising
+        expr: kestrel:seat_absent_ticks > min_over_time(kestrel:seat_absent_ticks[1h])
+        labels: {severity: page}
+        annotations:
+          summary: The bucket of the seat {{ $labels.owner }} has been empty for {{ $value }} ticks. At lapse_ticks it loses its seat, and its veto.
+          description: >-
+            It earns no stipend meanwhile. Get it voting within 4 ticks of each close, which refills the bucket and clears the count.
+            See docs/runbook/late-seat.md.
+
+      - alert: BucketBelowBudgets
+        expr: kestrel:seat_spare_tokens < 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The bucket of the seat {{ $labels.owner }} no longer covers its budgets. It has no brake, and an empty one costs its stipend, and in the end its seat.
           description: >-
             Get it voting on time, and restart no validator of it without a twin until the bucket has refilled. See docs/runbook/late-seat.md.
+
+      # This is someone else's seat. A dead one is passed over within 11 minutes, but a slow or hostile one never is.
+      - alert: WithdrawalsWaitForSeat
+        expr: >-
+          min by (owner) (kestrel_ledger_seat_late_ticks) > 0 and min by (owner) (kestrel_ledger_seat_awaited) == 1
+          unless kestrel:own_seat
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Every withdrawal waits for the seat {{ $labels.owner }}, which has been late for 15 minutes.
+          description: >-
+            No money is at risk. kestrel status --seats says how slow it is. Tell its operator. See docs/runbook/late-seat.md.
+
+      - alert: CarelessSettlement
+        expr: increase(kestrel_ledger_careless_settlements_total[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has seen an epoch settled without a seat that is awaited. A slow honest validator could be outvoted."
+          description: >-
+            A replica of an earlier release leads. Upgrade every replica. The log names the seats. See docs/runbook/late-seat.md.
 
       # A seat is dormant after 300 ticks, and the others can then confirm anything at once.
       - alert: SeatSilent

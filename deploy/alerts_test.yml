@@ -426,6 +426,78 @@ tests:
           - {labels: '{alertname="BucketBelowBudgets"}', value: 1}
           - {labels: '{alertname="SeatHasOneValidator"}', value: 1}
 
+  - name: a slow seat that is awaited pages once its absence rises, until that is cleared, and so does one whose validators are dead
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="a"}', values: 1x90}
+      - {series: 'up{job="kestrel-validator", instance="b"}', values: 1 0x89}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="a", owner="slow"}', values: 1x90}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="b", owner="dead"}', values: 1 stale}
+      - {series: 'kestrel_validator_safe_tokens{job="kestrel-validator", instance="a"}', values: 260x90}
+      - {series: 'kestrel_validator_awaited{job="kestrel-validator", instance="a"}', values: 1x90}
+      - {series: 'kestrel_validator_owed_blocks{job="kestrel-validator", instance="a"}', values: 52x90}
+      - {series: 'kestrel_validator_absent_ticks{job="kestrel-validator", instance="a"}', values: 0x10 30+30x69 0x9}
+      - {series: 'kestrel_ledger_seat_absent_ticks{job="kestrel", instance="r", owner="dead"}', values: 0x10 30+30x79}
+      - {series: 'kestrel_ledger_seat_absent_ticks{job="kestrel", instance="r", owner="theirs"}', values: 0+30x90}
+    promql_expr_test:
+      - expr: count by (alertname, owner, severity) (ALERTS{alertname=~"SeatAbsenceRising|SeatNotAwaited|SeatNearlyPassedOver"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname, owner, severity) (ALERTS{alertstate="firing", alertname=~"SeatAbsenceRising|SeatNotAwaited|SeatNearlyPassedOver"})
+        eval_time: 11m30s
+        exp_samples:
+          - {labels: '{alertname="SeatAbsenceRising", owner="slow", severity="page"}', value: 1}
+          - {labels: '{alertname="SeatAbsenceRising", owner="dead", severity="page"}', value: 1}
+      - expr: count by (owner) (ALERTS{alertname="SeatAbsenceRising"})
+        eval_time: 82m
+        exp_samples:
+          - {labels: '{owner="dead"}', value: 1}
+
+  - name: a seat pages before a game passes it over, and afterwards, but not on a chain with no votes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="a"}', values: 1x15}
+      - {series: 'up{job="kestrel-validator", instance="hourly"}', values: 1x15}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="a", owner="ours"}', values: 1x15}
+      - {series: 'kestrel_validator_seated{job="kestrel-validator", instance="hourly", owner="hourly"}', values: 1x15}
+      - {series: 'kestrel_validator_safe_tokens{job="kestrel-validator", instance="a"}', values: 260x15}
+      - {series: 'kestrel_validator_safe_tokens{job="kestrel-validator", instance="hourly"}', values: 0x15}
+      - {series: 'kestrel_validator_awaited{job="kestrel-validator", instance="a"}', values: 1x10 0x4}
+      - {series: 'kestrel_validator_awaited{job="kestrel-validator", instance="hourly"}', values: 0x15}
+      - {series: 'kestrel_validator_owed_blocks{job="kestrel-validator", instance="a"}', values: 0+30x15}
+    promql_expr_test:
+      - expr: count by (alertname, owner) (ALERTS{alertname=~"SeatNotAwaited|SeatNearlyPassedOver"})
+        eval_time: 3m30s
+        exp_samples: []
+      - expr: count by (alertname, owner) (ALERTS{alertstate="firing", alertname=~"SeatNotAwaited|SeatNearlyPassedOver"})
+        eval_time: 4m30s
+        exp_samples:
+          - {labels: '{alertname="SeatNearlyPassedOver", owner="ours"}', value: 1}
+      - expr: count by (alertname, owner) (ALERTS{alertstate="firing", alertname=~"SeatNotAwaited|SeatNearlyPassedOver"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="SeatNotAwaited", owner="ours"}', value: 1}
+
+  - name: another's seat is named if withdrawals go on waiting for it, and a careless leader pages
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_seat_late_ticks{instance="r", owner="slow"}', values: 0+30x20}
+      - {series: 'kestrel_ledger_seat_awaited{instance="r", owner="slow"}', values: 1x20}
+      - {series: 'kestrel_ledger_seat_late_ticks{instance="r", owner="dead"}', values: 0+30x20}
+      - {series: 'kestrel_ledger_seat_awaited{instance="r", owner="dead"}', values: 1x10 0x9}
+      - {series: 'kestrel_ledger_seat_late_ticks{instance="r", owner="prompt"}', values: 0x20}
+      - {series: 'kestrel_ledger_seat_awaited{instance="r", owner="prompt"}', values: 1x20}
+      - {series: 'kestrel_ledger_careless_settlements_total{instance="r"}', values: 0x15 1x4}
+    promql_expr_test:
+      - expr: count by (alertname, owner) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+      - expr: count by (alertname, owner) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples:
+          - {labels: '{alertname="WithdrawalsWaitForSeat", owner="slow"}', value: 1}
+          - {labels: '{alertname="CarelessSettlement"}', value: 1}
+
   - name: a twin's restart raises nothing about its seat, and neither does a seat that has left
     interval: 10s
     input_series:

@@ -26,6 +26,7 @@ type metrics struct {
 
 	moves, refusals         *prometheus.CounterVec
 	ticklessBlocks, payouts prometheus.Counter
+	carelessSettlements     prometheus.Counter
 
 	applySeconds, answerSeconds prometheus.Histogram
 	leader                      leader.Metrics
@@ -51,6 +52,8 @@ func newMetrics() *metrics {
 		refusals:       with.NewCounterVec(counter("refusals", "Moves and envelopes refused to this replica's clients."), []string{"reason"}),
 		ticklessBlocks: with.NewCounter(counter("tickless_blocks", "Blocks applied that were not ticks.")),
 		payouts:        with.NewCounter(counter("payouts", "Withdrawals settled in the blocks applied.")),
+
+		carelessSettlements: with.NewCounter(counter("careless_settlements", "New blocks that settled an epoch without an awaited seat, as a leader of an earlier release does.")),
 
 		applySeconds:  seconds("apply", "Time taken to execute and archive a block."),
 		answerSeconds: seconds("answer", "Time from a submission until its answer."),

@@ -24,7 +24,10 @@ func scrapeEachSeat(s *scrape.Readings, l *ledger.Ledger, validators map[chain.K
 			s.Gauge("seat_voted_epoch", "The newest epoch on which the seat has a vote that counts.", float64(t.Voted))
 			s.Gauge("seat_owed_ticks", "The ticks for which the seat has owed a vote, counted up to the grace.", float64(t.OwedTicks))
 			s.Gauge("seat_late_ticks", "The ticks in a row for which the seat has been late with a vote.", float64(t.LateTicks))
-			s.Gauge("seat_tokens", "The tokens in the seat's bucket. With none it has no veto.", float64(t.Tokens))
+			s.Gauge("seat_tokens", "The tokens in the seat's bucket.", float64(t.Tokens))
+			s.Flag("seat_awaited", "1 if the leader settles nothing without the seat's vote.", t.Awaited)
+			s.Gauge("seat_owed_blocks", "The blocks for which the seat has owed a vote.", float64(t.OwedBlocks))
+			s.Gauge("seat_absent_ticks", "The ticks for which the seat's bucket has been empty. It lapses at lapse_ticks.", float64(seat.Absent))
 		})
 	}
 }

@@ -121,7 +121,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 func (q *Service) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsResponse, error) {
 	answer := new(api.SeatsResponse)
 	return answer, q.Reads.Read(ctx, func(l *ledger.Ledger) {
-		answer.Height = l.Height()
+		answer.Height, answer.ConfirmedEpoch = l.Height(), l.ConfirmedEpoch()
 		for _, seat := range l.Seats() {
 			answer.Seats = append(answer.Seats, describeSeat(l, seat))
 		}
@@ -138,6 +138,7 @@ func describeSeat(l *ledger.Ledger, s ledger.Seat) *api.Seat {
 		bucket, t := l.Played().WaitBucket(), l.Timeliness()(s)
 		seat.Tokens, seat.FullTokens, seat.SafeTokens, seat.Joining = t.Tokens, bucket.Tokens(0), bucket.SafeTokens(), s.Joining
 		seat.SpentTokens, seat.VotedEpoch, seat.OwedTicks = seat.FullTokens-t.Tokens, t.Voted, t.OwedTicks
+		seat.Awaited, seat.OwedBlocks, seat.SafeOwedBlocks, seat.AbsentTicks = t.Awaited, t.OwedBlocks, l.Played().SafeOwedBlocks(), s.Absent
 	}
 	return seat
 }

@@ -20,6 +20,7 @@ func TimelinessOf(l *ledger.Ledger) map[chain.Key]seatwire.Timeliness {
 		all[seat.Key] = seatwire.Timeliness{
 			Voted: t.Voted, OwedTicks: short(t.OwedTicks), LateTicks: short(t.LateTicks),
 			Tokens: short(t.Tokens), SafeTokens: short(bucket.SafeTokens()), FullTokens: short(bucket.Tokens(0)),
+			Awaited: t.Awaited, OwedBlocks: short(t.OwedBlocks), AbsentTicks: short(seat.Absent),
 		}
 	}
 	return all

@@ -26,6 +26,8 @@ type Draft struct {
 	counts    bool   // See NextTickCounts.
 	ownsBooks bool   // The ledger's list of books is this draft's own copy.
 	tick      bool   // It is set by advance.
+
+	passedOver []chain.Key // See Ledger.PassedOver.
 }
 
 // Draft starts the next block, at the leader's time in Unix milliseconds.
@@ -190,6 +192,7 @@ func (d *Draft) keep() {
 	for _, g := range l.games {
 		g.Commit()
 	}
+	l.passedOver = d.passedOver
 	l.regrow()
 	l.prune()
 	if d.height > l.constants.MoveLifetime {

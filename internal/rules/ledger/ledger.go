@@ -46,6 +46,8 @@ type Ledger struct {
 
 	references usedReferences
 	stamps     map[uint32][]uint32 // those on each page of the outbox when it was last paid; no list ever changes
+
+	passedOver []chain.Key // No rule reads it, and no snapshot has it. See PassedOver.
 }
 
 // counters is the part of the state that a draft saves by copying.

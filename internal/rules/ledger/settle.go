@@ -57,6 +57,7 @@ func checkSettlement(v view, m chain.Settlement) (effect, chain.Reason) {
 
 func (d *Draft) settle(m chain.Settlement) {
 	l, e := d.l, d.remember(m.Epoch)
+	d.passedOver = append(d.passedOver, l.passedOverBy(m)...)
 	serial := e.serials // No claim has this one, so no game builds on it.
 	if claims := l.oldestClaims(); len(claims) == 1 {
 		e.Claims, serial = 1, uint64(claims[0].serial) // The games that build on that claim start from the true end, and go on.

@@ -69,7 +69,7 @@ func judgeValidator(seats *api.SeatsResponse, own answer, twin *answer, successo
 	}
 	why := "no twin is named; give the address of the seat's other validator with --twin"
 	if successor != "" {
-		why = "its owner has not given up the seat; run kestrel unbond once the successor's bucket is full"
+		why = "its owner has not given up the seat; run kestrel unbond once the successor has voted for the newest confirmed epoch"
 	}
 	if twin != nil {
 		if why = twin.unfit(own, seat, seats.Height); why == "" {
@@ -96,6 +96,15 @@ func afterLeaving(seats *api.SeatsResponse, successor string) ValidatorAdvice {
 		return ValidatorAdvice{true, "its owner has no seat"}
 	case next == nil:
 		return ValidatorAdvice{Why: "its successor has no seat"}
+	case next.Resigned:
+		return ValidatorAdvice{Why: "its successor is leaving too"}
+	case next.Awaited && next.VotedEpoch < seats.ConfirmedEpoch:
+		return ValidatorAdvice{Why: fmt.Sprintf("its successor has yet to vote for epoch %d, the newest confirmed one", seats.ConfirmedEpoch)}
+	case next.Awaited && next.OwedBlocks > next.SafeOwedBlocks:
+		return ValidatorAdvice{Why: fmt.Sprintf("its successor has owed a vote for %d blocks, which leaves it less than its budgets", next.OwedBlocks)}
+	case next.Awaited:
+		return ValidatorAdvice{true, "its seat is vacated, and its successor has voted for the newest confirmed epoch"}
+	// The successor has been passed over, or else the chain has no votes, or the replica is of a release that does not say.
 	case next.Joining || next.SilentTicks > 0: // A dispute refills the bucket of a seat that is down.
 		return ValidatorAdvice{Why: "its successor does not vote on time"}
 	case next.SpentTokens > 0:

@@ -15,9 +15,9 @@ type Standing string
 
 // The standings.
 const (
-	Late      Standing = "late"      // Withdrawals wait for it, and it spends its bucket.
+	Late      Standing = "late"      // Withdrawals wait for it, beyond its grace.
 	Slow      Standing = "slow"      // Withdrawals wait for it, within its grace.
-	NoVeto    Standing = "no veto"   // Its bucket is empty, so nobody waits for it.
+	NoVeto    Standing = "no veto"   // It is new, or a game has passed it over, so nobody waits for it.
 	Refilling Standing = "refilling" // It votes on time, but its bucket does not cover its budgets.
 	OnTime    Standing = "on time"
 )
@@ -52,15 +52,18 @@ func List(seats []*api.Seat) (list []Voter) {
 
 func describe(s *api.Seat) Voter {
 	v := Voter{Owner: s.Key, Standing: OnTime, Tokens: s.Tokens, FullTokens: s.FullTokens}
-	switch {
-	case s.Joining:
-		v.Standing, v.Why = NoVeto, "It is new, and nobody waits for it until it has caught up. "
-	case s.Tokens == 0:
+	switch awaited := s.Awaited || s.Tokens > 0; { // A replica of an earlier release does not say, and goes by the tokens.
+	case !awaited && s.Joining:
+		v.Standing, v.Why = NoVeto, "It is new, and nobody waits for it until it has voted. "
+	case !awaited:
 		v.Standing, v.Why = NoVeto, "Nobody waits for it. "
 	case s.SilentTicks > 0:
-		v.Standing, v.Why = Late, fmt.Sprintf("Its vote has been overdue for %s. ", phrase.Count(s.SilentTicks, "tick"))
+		v.Standing, v.Why = Late, fmt.Sprintf("Withdrawals wait for it. Its vote has been overdue for %s. ", phrase.Count(s.SilentTicks, "tick"))
+		if s.OwedBlocks > 0 { // A slow seat can stay late for ever, so that count does not say how slow it is.
+			v.Why = fmt.Sprintf("Withdrawals wait for it. It has owed a vote for %s. ", phrase.Count(s.OwedBlocks, "block"))
+		}
 	case s.OwedTicks > usualTicks:
-		v.Standing, v.Why = Slow, fmt.Sprintf("It has owed a vote for %s. ", phrase.Count(s.OwedTicks, "tick"))
+		v.Standing, v.Why = Slow, fmt.Sprintf("Withdrawals wait for it. It has owed a vote for %s. ", phrase.Count(s.OwedTicks, "tick"))
 	case s.Tokens < s.SafeTokens:
 		v.Standing, v.Why = Refilling, fmt.Sprintf("It needs %s to cover its budgets. ", phrase.Count(s.SafeTokens, "token"))
 	}
@@ -68,6 +71,9 @@ func describe(s *api.Seat) Voter {
 		v.Why += "No vote of its counts yet."
 	} else {
 		v.Why += fmt.Sprintf("It has voted up to epoch %d.", s.VotedEpoch)
+	}
+	if s.AbsentTicks > 0 {
+		v.Why += fmt.Sprintf(" Its bucket has been empty for %s, which count towards its lapse.", phrase.Count(s.AbsentTicks, "tick"))
 	}
 	if s.Resigned {
 		v.Why += " It is leaving."

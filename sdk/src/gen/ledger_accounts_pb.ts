@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_accounts.proto.
  */
 export const file_ledger_accounts: GenFile = /*@__PURE__*/
-  fileDesc("ChVsZWRnZXJfYWNjb3VudHMucHJvdG8SCmtlc3RyZWwudjEiVQoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IABINCgVhc3NldBhkIAEoCRIOCgZwdXJzZXMYZSABKAhCBAoCYnkilQEKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEiMKBnB1cnNlcxhlIAMoCzITLmtlc3RyZWwudjEuQWNjb3VudCL7AQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEg0KBXVuaXRzGGUgASgEEhYKDmV4cG9zdXJlX3VuaXRzGGYgASgEIpgCCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJEhQKDHNpbGVudF90aWNrcxgHIAEoBBIQCghyZXNpZ25lZBgIIAEoCBIUCgxzcGVudF90b2tlbnMYKCABKAQSEwoLdm90ZWRfZXBvY2gYKSABKAQSDwoHam9pbmluZxgqIAEoCBISCgpvd2VkX3RpY2tzGC0gASgEEg4KBnRva2VucxguIAEoBBITCgtmdWxsX3Rva2VucxgvIAEoBBITCgtzYWZlX3Rva2VucxgwIAEoBCI6ChJBcHBsaWNhdGlvblJlcXVlc3QSDAoCaWQYASABKAlIABIQCgZudW1iZXIYAiABKA1IAEIECgJieSJTChNBcHBsaWNhdGlvblJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIsCgthcHBsaWNhdGlvbhgCIAEoCzIXLmtlc3RyZWwudjEuQXBwbGljYXRpb24iWwoLQXBwbGljYXRpb24SCgoCaWQYASABKAkSDgoGbnVtYmVyGAIgASgNEhAKCGRlcGxveWVyGAMgASgJEhAKCGRlcGxveWVkGAQgASgEEgwKBHJvb20YBSABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih0KDERlYnRzUmVxdWVzdBINCgVhc3NldBhkIAEoCSLWAQoNRGVidHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFY291bnQYAiABKAQSCwoDc3VtGAMgASgEEg8KB2xhY2tpbmcYBCABKAQSJwoJY3JlZGl0b3JzGAUgAygLMhQua2VzdHJlbC52MS5DcmVkaXRvchIMCgRtb3JlGAYgASgIEicKBWFzc2V0GGQgASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24SEQoJc3VtX3VuaXRzGGUgASgEEhUKDWxhY2tpbmdfdW5pdHMYZiABKAQiQgoIQ3JlZGl0b3ISCwoDa2V5GAEgASgJEg0KBWNvdW50GAIgASgEEgsKA3N1bRgDIAEoBBINCgV1bml0cxhkIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common]);
+  fileDesc("ChVsZWRnZXJfYWNjb3VudHMucHJvdG8SCmtlc3RyZWwudjEiVQoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IABINCgVhc3NldBhkIAEoCRIOCgZwdXJzZXMYZSABKAhCBAoCYnkilQEKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEiMKBnB1cnNlcxhlIAMoCzITLmtlc3RyZWwudjEuQWNjb3VudCL7AQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uEg0KBXVuaXRzGGUgASgEEhYKDmV4cG9zdXJlX3VuaXRzGGYgASgEIu4CCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJEhQKDHNpbGVudF90aWNrcxgHIAEoBBIQCghyZXNpZ25lZBgIIAEoCBIUCgxzcGVudF90b2tlbnMYKCABKAQSEwoLdm90ZWRfZXBvY2gYKSABKAQSDwoHam9pbmluZxgqIAEoCBISCgpvd2VkX3RpY2tzGC0gASgEEg4KBnRva2VucxguIAEoBBITCgtmdWxsX3Rva2VucxgvIAEoBBITCgtzYWZlX3Rva2VucxgwIAEoBBIPCgdhd2FpdGVkGDEgASgIEhMKC293ZWRfYmxvY2tzGDIgASgEEhgKEHNhZmVfb3dlZF9ibG9ja3MYMyABKAQSFAoMYWJzZW50X3RpY2tzGDQgASgEIjoKEkFwcGxpY2F0aW9uUmVxdWVzdBIMCgJpZBgBIAEoCUgAEhAKBm51bWJlchgCIAEoDUgAQgQKAmJ5IlMKE0FwcGxpY2F0aW9uUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiwKC2FwcGxpY2F0aW9uGAIgASgLMhcua2VzdHJlbC52MS5BcHBsaWNhdGlvbiJbCgtBcHBsaWNhdGlvbhIKCgJpZBgBIAEoCRIOCgZudW1iZXIYAiABKA0SEAoIZGVwbG95ZXIYAyABKAkSEAoIZGVwbG95ZWQYBCABKAQSDAoEcm9vbRgFIAEoBCIOCgxTZWF0c1JlcXVlc3QiWQoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQSFwoPY29uZmlybWVkX2Vwb2NoGAMgASgEIh0KDERlYnRzUmVxdWVzdBINCgVhc3NldBhkIAEoCSLWAQoNRGVidHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFY291bnQYAiABKAQSCwoDc3VtGAMgASgEEg8KB2xhY2tpbmcYBCABKAQSJwoJY3JlZGl0b3JzGAUgAygLMhQua2VzdHJlbC52MS5DcmVkaXRvchIMCgRtb3JlGAYgASgIEicKBWFzc2V0GGQgASgLMhgua2VzdHJlbC52MS5EZW5vbWluYXRpb24SEQoJc3VtX3VuaXRzGGUgASgEEhUKDWxhY2tpbmdfdW5pdHMYZiABKAQiQgoIQ3JlZGl0b3ISCwoDa2V5GAEgASgJEg0KBWNvdW50GAIgASgEEgsKA3N1bRgDIAEoBBINCgV1bml0cxhkIAEoBEInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger_common]);
 
 /**
  * @generated from message kestrel.v1.AccountRequest
@@ -230,7 +230,7 @@ export type Seat = Message<"kestrel.v1.Seat"> & {
   resigned: boolean;
 
   /**
-   * With vote_ticks, the tokens that its bucket lacks. Each late tick takes one. At window - vote_ticks it has no veto.
+   * With vote_ticks, the tokens that its bucket lacks. Each late tick takes one. At window - vote_ticks it is empty.
    *
    * @generated from field: uint64 spent_tokens = 40;
    */
@@ -270,11 +270,39 @@ export type Seat = Message<"kestrel.v1.Seat"> & {
   fullTokens: bigint;
 
   /**
-   * With fewer tokens than this, it could lose its veto while within its budgets.
+   * With fewer tokens than this, it could run dry while within its budgets.
    *
    * @generated from field: uint64 safe_tokens = 48;
    */
   safeTokens: bigint;
+
+  /**
+   * With vote_ticks, the leader settles nothing without its vote, so it has a veto. An earlier release leaves this out, and awaits just the seats that have tokens.
+   *
+   * @generated from field: bool awaited = 49;
+   */
+  awaited: boolean;
+
+  /**
+   * With vote_ticks, the blocks for which it has owed a vote, however many. A window of ticks can pass it over.
+   *
+   * @generated from field: uint64 owed_blocks = 50;
+   */
+  owedBlocks: bigint;
+
+  /**
+   * With more owed_blocks than this, it could be passed over while within its budgets.
+   *
+   * @generated from field: uint64 safe_owed_blocks = 51;
+   */
+  safeOwedBlocks: bigint;
+
+  /**
+   * With vote_ticks, the ticks for which its bucket has been empty. At lapse_ticks it loses its seat, awaited or not.
+   *
+   * @generated from field: uint64 absent_ticks = 52;
+   */
+  absentTicks: bigint;
 };
 
 /**
@@ -406,6 +434,13 @@ export type SeatsResponse = Message<"kestrel.v1.SeatsResponse"> & {
    * @generated from field: repeated kestrel.v1.Seat seats = 2;
    */
   seats: Seat[];
+
+  /**
+   * The newest confirmed epoch.
+   *
+   * @generated from field: uint64 confirmed_epoch = 3;
+   */
+  confirmedEpoch: bigint;
 };
 
 /**

@@ -19,7 +19,7 @@ export async function seatsPage({ ask }) {
   const voters = await ask('seats');
   if (!voters) return lead('No seat votes on this chain.');
   return [
-    lead('Seats', 'A withdrawal waits for the vote of every seat that has a token in its bucket. A seat spends one for each tick in which it is late, and earns them back by voting on time.'),
+    lead('Seats', 'A withdrawal waits for the vote of every seat, however slow, until that seat misses a whole window. A seat spends a token for each tick in which it is late, and one that stays empty lapses.'),
     card('Worst first', seatRows(voters)),
   ];
 }
