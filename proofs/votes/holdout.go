@@ -1,6 +1,7 @@
 package main
 
-// This is one bad seat as users meet it. All others vote at once, or beside a mistaken seat within the short grace. Users keep their own account of how long it has made them wait.
+// This is one bad seat as users would meet it if only the buckets counted. The leader also awaits a seat that goes on voting; see awaited.go.
+// All others vote at once, or beside a mistaken seat within the short grace. Users keep their own account of how long it has made them wait.
 // They leave out the ticks of a dispute, which a bond pays for. A hostile seat meets none, since it can refill by voting anyway.
 
 type conduct int

@@ -1,5 +1,6 @@
 // Command votes searches every state of a small model of docs/votes.md. An honest seat within its budget must never
-// be outvoted, a bad one must keep to its share of delay, and each planted error must break one of those.
+// run dry, a slow one must never be outvoted while the window would protect it, and the buckets must keep a bad one
+// to its share of delay. Each planted error must break one of those.
 //
 // The bucket's arithmetic and its size are package chain's own. Each bucket is the smallest that Validate would allow.
 package main
@@ -74,6 +75,8 @@ func usual() (all []variant) {
 	plant("dead", dead.check, small, "owing votes on confirmed epochs", "asking for a vote when idle", "serving the wait before a filling", "emptying at a game's end")
 	plant("mistaken", mistaken.check, small, "checking a vote's end", "holding an empty seat to a new claim", "emptying at a game's end")
 	plant("joining", joining.check, small, "an empty bucket for a newcomer")
+	plant("two slow", checkAwaiting, sizes{budget: 2, move: 2, grace: 4, spacing: 4, pending: 3}, "a veto for an empty bucket",
+		"a way back for a seat that was passed over", "awaiting a seat that is excused", "asking again before an appendix", exitOverAll, exitOverSilent)
 	return all
 }
 
