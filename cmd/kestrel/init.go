@@ -195,10 +195,12 @@ func (c *initCmd) planFor(l setup.Layout) (setup.Plan, error) {
 // fitClocks changes the constants from which a plan was made, if that lacks time for a recovery or for the usual grace.
 // A longer window lets more epochs go unrecorded, which lengthens the recovery a little in turn.
 func (c *initCmd) fitClocks(l setup.Layout, base chain.Constants, p setup.Plan) (_ chain.Constants, changed bool, _ error) {
-	if c.needsBudget(l, p) && p.Constants.AbsenceBudget == base.AbsenceBudget {
+	if c.needsBudget(l, p) {
+		// If the absence budget was typed, Run refuses it.
 		if more := params.AbsenceLacking(p.Constants, p.Constants, l.Hardware(), false); more > 0 {
+			changed = p.Constants.AbsenceBudget == base.AbsenceBudget
 			base.AbsenceBudget, base.Window = base.AbsenceBudget+more, base.Window+more
-			return base, true, nil
+			return base, changed, nil
 		}
 	}
 	lengthens, err := c.lengthensWindow(p.Constants, l.IsTrial(c.Trial))
