@@ -5,6 +5,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // Bug 5202. Stored chains have absence budgets that allow for no more hashing.
@@ -27,5 +30,21 @@ func TestAReplayHashesMoreEndsOnlyIfAVoteCouldBringItsSeatBack(t *testing.T) {
 		if f.needsAnEndToVoteFor(epoch) != c.hashes {
 			t.Errorf("%s: it is not %t that it hashes", name, c.hashes)
 		}
+	}
+}
+
+// The newest confirmed epoch is the recorded one, so there is nothing to execute. A second lie would need no window.
+func TestAValidatorWithAnAlarmCanBeAwaitedAgainOnAQuietChain(t *testing.T) {
+	const epoch = 7
+	bug, fetched := known.Bug(t, 5008), newState(new(machine.State))
+	var f follower
+	f.states = map[uint64]*state{epoch: fetched}
+	f.agenda = agenda{recorded: epoch, state: fetched.Root(), open: chain.Inbox{Epoch: epoch + 1}, epochHeaders: make([]parts.EpochHeader, 1)}
+	f.agenda.Confirmed = epoch
+	if f.voteOnConfirmed().First != epoch {
+		t.Fatal("it gives no vote even with no alarm")
+	}
+	if f.repeated, f.alarm = (chain.Vote{}), ErrFalseConfirmed; f.voteOnConfirmed().First != epoch {
+		bug.Errorf("it gives no vote")
 	}
 }
