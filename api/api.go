@@ -250,6 +250,11 @@ func (e *Event) Judge(account chain.Key, verdict *VerdictResponse) {
 	}
 }
 
+// Place is the message without its move, for a caller that asks the ledger about that itself. It spares a watcher the same question.
+func (m *MessageID) Place() *MessageID {
+	return &MessageID{Chain: m.GetChain(), Epoch: m.GetEpoch(), Number: m.GetNumber()}
+}
+
 // WithdrawalHeartbeat is the longest that a sound replica leaves a call of FollowWithdrawal without a message.
 const WithdrawalHeartbeat = 5 * time.Second
 

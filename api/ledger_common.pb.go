@@ -90,12 +90,14 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_common_proto_rawDescGZIP(), []int{0}
 }
 
-// MessageID names the number'th message of an epoch, counting from 0.
+// MessageID names the number'th message of an epoch, counting from 0. A restore can give that place to another move, so pass it on whole.
 type MessageID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chain         string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number        uint32                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Chain  string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number uint32                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// The id of the move that has that place. Without it, a watcher tells of whichever move has the place now.
+	Move          string `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *MessageID) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *MessageID) GetMove() string {
+	if x != nil {
+		return x.Move
+	}
+	return ""
 }
 
 // Moment is a block and its time, which for a block to come is an estimate.
@@ -338,11 +347,12 @@ var File_ledger_common_proto protoreflect.FileDescriptor
 const file_ledger_common_proto_rawDesc = "" +
 	"\n" +
 	"\x13ledger_common.proto\x12\n" +
-	"kestrel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"O\n" +
+	"kestrel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"c\n" +
 	"\tMessageID\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\rR\x06number\"P\n" +
+	"\x06number\x18\x03 \x01(\rR\x06number\x12\x12\n" +
+	"\x04move\x18\x04 \x01(\tR\x04move\"P\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"W\n" +

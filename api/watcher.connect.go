@@ -60,6 +60,7 @@ type WatcherClient interface {
 	// Verdict says what Kestrel made of a message, within a block of its saving.
 	// It fails with "not_found" if this watcher missed the epoch, or has lost its
 	// disk since, and cannot execute it again, as when the replicas have pruned the blocks.
+	// It fails with "aborted" if a restore has taken the message's move from its place, and with "out_of_range" if the replicas keep no block with that move.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Feed is the ledger's Feed, with Kestrel's verdicts. Oldest first, it never passes
 	// a message whose verdict it lacks. The answer ends before that one, and a call that
@@ -237,6 +238,7 @@ type WatcherHandler interface {
 	// Verdict says what Kestrel made of a message, within a block of its saving.
 	// It fails with "not_found" if this watcher missed the epoch, or has lost its
 	// disk since, and cannot execute it again, as when the replicas have pruned the blocks.
+	// It fails with "aborted" if a restore has taken the message's move from its place, and with "out_of_range" if the replicas keep no block with that move.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Feed is the ledger's Feed, with Kestrel's verdicts. Oldest first, it never passes
 	// a message whose verdict it lacks. The answer ends before that one, and a call that

@@ -132,6 +132,9 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o, err = c.spanRestore(ctx, o, status); err != nil {
+		return nil, err
+	}
 	if o, err = o.Seeing(status); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -22,12 +23,35 @@ type Try struct {
 
 // Try is what the order says of itself on a chain with some constants.
 func (o Order) Try(c *api.Constants) Try {
-	return Try{Since: o.Expiry - min(o.Expiry, c.GetMoveLifetime()), Cursor: o.Cursor}
+	since := o.Expiry - min(o.Expiry, c.GetMoveLifetime())
+	if timeOf(o.Cursor) > 0 { // It may be an earlier try's.
+		since = min(since, api.PositionOf(o.Cursor).Height)
+	}
+	return Try{Since: since, Cursor: o.Cursor}
 }
 
 // RetryingSince is Retrying for a payment that may have been saved in any block from a height on.
 func (o Order) RetryingSince(height uint64, c *api.Constants) Order {
-	return o.Retrying(Order{Expiry: min(o.Expiry, height+c.GetMoveLifetime())})
+	return o.Spanning(Order{Expiry: min(o.Expiry, height+c.GetMoveLifetime())})
+}
+
+// spanRestore has a named order span every block since the restore that lost its payment's first try, if one did. Another
+// machine may have made the payment in any of those, and the expiries of a lost history say nothing of how long ago that was.
+func (c *Client) spanRestore(ctx context.Context, o Order, status *api.StatusResponse) (Order, error) {
+	constants, span := status.Constants.Chain(), o.Conditions.RetrySpan
+	// The ledger forgets nothing within a move's lifetime, so a first try that is younger costs no question.
+	lifetime := constants.MoveLifetime * uint64(time.Duration(constants.BlockTime).Milliseconds())
+	young := timeOf(o.Cursor) == 0 || timeOf(status.Cursor) <= timeOf(o.Cursor)+lifetime
+	if o.Reference.IsZero() || span == 0 && young {
+		return o, nil
+	}
+	try := o.Try(status.Constants)
+	try.Since -= min(try.Since, span)
+	p, err := c.Memory(status).place(ctx, try)
+	if err != nil || p.Standing == api.Stands {
+		return o, err
+	}
+	return o.RetryingSince(p.shared, status.Constants), nil
 }
 
 // Memory decides whether a payment that the ledger does not have was never made, or may have been forgotten. It is safe for concurrent use.

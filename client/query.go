@@ -24,7 +24,7 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 func asking[Request any, Answer interface{ GetHeight() uint64 }](
 	c *Client, method func(api.LedgerClient, context.Context, Request) (Answer, error), request Request, take func(Answer, replica),
 ) func(context.Context, replica) error {
-	began, floor := c.landmarksNow(), c.Height()
+	restores, floor := c.restoresSoFar(), c.Height()
 	return func(ctx context.Context, r replica) error {
 		var a Answer
 		err := r.desks.holding(ctx, func() (err error) {
@@ -38,7 +38,7 @@ func asking[Request any, Answer interface{ GetHeight() uint64 }](
 			return err
 		}
 		if a.GetHeight() < floor {
-			return c.whyBehind(ctx, r, began, floor)
+			return c.whyBehind(ctx, r, restores, floor)
 		}
 		c.saw(a.GetHeight())
 		take(a, r)
@@ -57,9 +57,6 @@ func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
 		return status, c.chain.meet("the replica", status.ChainID())
 	}
 	status, err := query(ctx, c, ofOwnChain, &api.StatusRequest{})
-	if err == nil {
-		c.sawEra(status.Era)
-	}
 	if constants := status.GetConstants(); constants != nil {
 		c.heard(constants.BlockTimeNs / uint64(time.Millisecond))
 	}

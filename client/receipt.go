@@ -63,7 +63,6 @@ func (c *Client) gather(ctx context.Context, request *api.AttestRequest, want ma
 		return nil, err
 	}
 	request.Majority = true
-	era := c.landmarksNow().era
 	tries := len(c.replicas)
 	err = c.retry(ctx, c.pace()/2, func(ctx context.Context, r replica) error {
 		var answer *api.AttestResponse
@@ -73,7 +72,7 @@ func (c *Client) gather(ctx context.Context, request *api.AttestRequest, want ma
 			return err
 		case signed == nil:
 			failure = fmt.Errorf("%w as of block %d", ErrNothingToAttest, answer.Height)
-		case !states(signed, want) || receipt.Verify(signed, status.ChainID()) != nil || receipt.Era(signed) < era:
+		case !states(signed, want) || receipt.Verify(signed, status.ChainID()) != nil || receipt.Era(signed) < status.Era:
 			if signed, failure, tries = nil, ErrUnproven, tries-1; tries > 0 {
 				return failure
 			}

@@ -54,7 +54,7 @@ func (c *Client) PrepareOnce(ctx context.Context, sender chain.Key, reference st
 		return o, nil
 	}
 	err = o.Reference.UnmarshalText([]byte(p.Move.Reference))
-	return o.Retrying(Order{Expiry: p.Move.Expiry}), err // The ledger may forget that move before this order comes.
+	return o.Spanning(Order{Expiry: p.Move.Expiry}), err // The ledger may forget that move before this order comes.
 }
 
 // FindReference finds the move that a sender saved under a reference. The answer's Move

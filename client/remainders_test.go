@@ -39,7 +39,7 @@ func (putBack) History(context.Context, *api.HistoryRequest) (*api.HistoryRespon
 }
 
 func TestAClientWithAnOldStatusNoticesDisksThatWerePutBack(t *testing.T) { // bug 2191
-	if err := new(Client).whyBehind(t.Context(), replica{LedgerClient: putBack{}}, landmarks{}, 20); !errors.Is(err, ErrRestored) {
+	if err := new(Client).whyBehind(t.Context(), replica{LedgerClient: putBack{}}, 0, 20); !errors.Is(err, ErrRestored) {
 		t.Errorf("a lower answer gives %v", err)
 	}
 }

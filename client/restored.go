@@ -11,36 +11,23 @@ import (
 // earlier may no longer be true, so check what you have kept with History. Later calls take the restored ledger's answers.
 var ErrRestored = errors.New("the ledger has been restored, and has lost blocks that earlier answers rested on")
 
-// landmarks say which history a client's answers have been of. Client.mu guards them.
-type landmarks struct {
-	era      uint64 // the latest in any status
-	restores int    // how often the client has forgotten its height
-}
-
-func (c *Client) landmarksNow() landmarks {
+// restoresSoFar counts the times that the client has forgotten its height.
+func (c *Client) restoresSoFar() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.landmarks
-}
-
-func (c *Client) sawEra(era uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.landmarks.era = max(c.landmarks.era, era)
+	return c.restores
 }
 
 // whyBehind is for a replica whose answer is lower than a height that the client had seen when a call began. A replica answers History only
 // once it has every block that was committed before it was asked. So if that answer is lower too, the ledger has lost blocks.
-func (c *Client) whyBehind(ctx context.Context, r replica, began landmarks, seen uint64) error {
-	if c.landmarksNow().restores != began.restores {
+func (c *Client) whyBehind(ctx context.Context, r replica, restores int, seen uint64) error {
+	if c.restoresSoFar() != restores {
 		return ErrRestored
 	}
 	answer, err := r.History(ctx, &api.HistoryRequest{})
 	if err != nil || answer.Height >= seen {
 		return errBehind
 	}
-	_, blockTag, _ := api.ParseCursor(answer.Cursor)
-	c.sawEra(blockTag.Era)
 	c.Forget()
 	return ErrRestored
 }

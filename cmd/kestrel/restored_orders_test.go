@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -121,4 +122,27 @@ func TestARunningClientGoesOnAfterARestore(t *testing.T) { // bug 2191
 	}
 	_, err = ledger.SendOnce(term.ctx, secret, "one", chain.Pay{To: chain.KeyOf(secret), Amount: 1})
 	must(t, err)
+}
+
+func TestARunningClientTakesReceiptsOnceTheEraHasGoneDown(t *testing.T) { // bug 5016
+	term := startChain(t)
+	term.awaitBlocks(3)
+	ledger := term.ledger()
+	var era atomic.Uint64
+	status := connect.NewUnaryHandlerSimple(api.LedgerStatusProcedure, func(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+		status, err := ledger.Status(ctx)
+		if err == nil {
+			status.Era = era.Load()
+		}
+		return status, err
+	})
+	c, err := client.Dial([]string{term.link("/Status", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { status.ServeHTTP(w, r) })})
+	must(t, err)
+	defer c.Close()
+	era.Store(1)
+	o, err := c.Prepare(term.ctx, chain.KeyOf(term.secret(setup.TreasuryKey)), chain.Stake{Amount: 1})
+	must(t, err)
+	o.Expiry = 1
+	era.Store(0)
+	must(t, c.ConfirmExpired(term.ctx, o))
 }

@@ -44,6 +44,8 @@ func (x *exchange) pay(ctx context.Context, id string, r request) error {
 	})
 	if errors.Is(err, chain.Expired) { // No other answer makes a new order safe.
 		x.giveBack(id, debtor)
+	} else if errors.Is(err, chain.ReferenceTaken) { // An order that was given back has paid it after all.
+		err = cmp.Or(x.debitReturned(ctx, 0), err)
 	}
 	if err != nil {
 		return err
@@ -171,30 +173,41 @@ type givenBack struct {
 	Order      client.Order
 }
 
-// debitReturned takes up again each such order that the ledger now has. A newer order for the same withdrawal finds it by its reference.
+// debitReturned takes up again each such order that the ledger now has, and that may lie above a height.
 func (x *exchange) debitReturned(ctx context.Context, standing uint64) error {
 	for _, g := range x.GivenBack {
-		if _, ordered := x.Orders[g.ID]; ordered || g.Order.Expiry <= standing {
+		newer, ordered := x.Orders[g.ID]
+		if g.Order.Expiry <= standing || ordered && (newer.ID() == g.Order.ID() || newer.Reference != g.Order.Reference) {
 			continue
 		}
 		found, err := x.ledger.FindOrder(ctx, g.Order)
 		if err != nil && !errors.Is(err, client.ErrPruned) {
 			return err
 		}
-		if found.GetMove() != nil {
-			x.Orders[g.ID], x.Debtor[g.ID] = g.Order, g.Debtor
-			x.Debited[g.Debtor] += chain.SumOf(g.Order.Move).Units
+		if found.GetMove() == nil {
+			continue
 		}
+		if ordered { // It may be for another sum or customer. Its reference is taken, so this history can never pay it.
+			x.cancel(g.ID, cmp.Or(x.Debtor[g.ID], g.Debtor))
+		}
+		x.Orders[g.ID], x.Debtor[g.ID], x.Paid[g.ID] = g.Order, g.Debtor, false
+		x.Debited[g.Debtor] += chain.SumOf(g.Order.Move).Units
+		x.save()
 	}
 	return nil
 }
 
-// giveBack drops an order that this history can never pay. The request may have been amended since, so only the books say what was debited.
+// giveBack drops an order that this history can never pay.
 func (x *exchange) giveBack(id, debtor string) {
+	x.cancel(id, debtor)
+	x.save()
+}
+
+// cancel is giveBack, and saves nothing. The request may have been amended since, so only the books say what was debited.
+func (x *exchange) cancel(id, debtor string) {
 	x.Debited[debtor] -= chain.SumOf(x.Orders[id].Move).Units
 	x.GivenBack = append(x.GivenBack, givenBack{id, debtor, x.Orders[id]})
 	delete(x.Orders, id)
 	delete(x.Debtor, id)
 	delete(x.Doubted, id)
-	x.save()
 }

@@ -131,13 +131,13 @@ func (e *epoch) dropResults(turn uint32) {
 
 // Result implements api.WatcherHandler.
 func (w watcher) Result(ctx context.Context, m *api.MessageID) (*api.ResultResponse, error) {
-	verdict, err := w.Verdict(ctx, m)
-	v := w.current()
+	v, err := w.viewFor(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	verdict, err := w.verdict(ctx, v, m)
 	if err != nil || v.height > 0 && !v.traced {
 		return &api.ResultResponse{Verdict: verdict}, err
-	}
-	if !v.executed(m) {
-		return nil, errBusy()
 	}
 	result, report, err := w.outcomeOf(ctx, v, m)
 	if err != nil {

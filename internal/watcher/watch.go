@@ -249,14 +249,23 @@ func (w watcher) Page(ctx context.Context, r *api.PageRequest) (*api.PageRespons
 }
 
 func (w watcher) Verdict(ctx context.Context, m *api.MessageID) (*api.VerdictResponse, error) {
-	if m.Chain != w.chain.String() || m.Epoch == 0 {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the message as that ledger's Move gives it", w.chain))
-	}
-	v, _, err := w.await(ctx, func(v view, _ ledgerHead) bool { return v.executed(m) })
+	v, err := w.viewFor(ctx, m)
 	if err != nil {
 		return nil, err
 	}
 	return w.verdict(ctx, v, m)
+}
+
+// viewFor waits a little for a view that has executed a message. The view is of a history in which that is the move that it names.
+func (w watcher) viewFor(ctx context.Context, m *api.MessageID) (view, error) {
+	if m.Chain != w.chain.String() || m.Epoch == 0 {
+		return view{}, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the message as that ledger's Move gives it", w.chain))
+	}
+	v, _, err := w.await(ctx, func(v view, _ ledgerHead) bool { return v.executed(m) })
+	if err != nil {
+		return v, err
+	}
+	return v, w.checkMove(ctx, m)
 }
 
 func (k kestrel) executed(m *api.MessageID) bool {

@@ -10,9 +10,9 @@ import type { Client, Saved, SendOptions } from './client.js';
 import { pause, Pruned, Restored, type CallOptions } from './failover.js';
 import { agreedVerdict, DISAGREE, NoVerdict } from './feed.js';
 import { followPages, type FollowOptions } from './follow.js';
-import type { Constants, FeedResponse, Move as SavedMove, VerdictResponse } from './schema.js';
+import type { Constants, FeedResponse, MessageID, Move as SavedMove, VerdictResponse } from './schema.js';
 import { CallReportSchema, Watcher, type CallReport, type ReadResponse, type TryResponse } from './gen/watcher_pb.js';
-import { explainUndone } from './history.js';
+import { askAbout, explainUndone } from './history.js';
 import { roomPrice } from './kernel.js';
 import type { Signer } from './key.js';
 import { APP_CALL_FIELDS, type Move } from './move.js';
@@ -43,6 +43,7 @@ const MOST_ESTIMATED_ROOM_FEE = 1_00n;
 /** A long dry run may wait for its turn. */
 const PATIENCE_MS = 15_000;
 const ASK_AGAIN_MS = 100;
+const MOST_ASK_AGAIN_MS = 1000;
 const NO_WATCHER = 'only a watcher knows that, and none is named';
 
 const min = (a: bigint, b: bigint) => (a < b ? a : b);
@@ -112,8 +113,9 @@ export class Applications {
 
   async #outcomeOf(move: SavedMove, signal?: AbortSignal): Promise<Outcome> {
     const ask = async (watcher: Rpc<typeof Watcher>) => {
-      for (; ; await pause(ASK_AGAIN_MS, signal)) {
-        const answer = await watcher.result(move.message!, { signal, timeoutMs: PATIENCE_MS }).catch((error) => {
+      const result = (place: MessageID) => watcher.result(place, { signal, timeoutMs: PATIENCE_MS });
+      for (let wait = ASK_AGAIN_MS; ; await pause(wait, signal), wait = Math.min(2 * wait, MOST_ASK_AGAIN_MS)) {
+        const answer = await askAbout(this.client.ledger, move.message!, result, { signal }).catch((error) => {
           if (signal?.aborted || ![Code.Unavailable, Code.DeadlineExceeded].includes(ConnectError.from(error).code)) throw error;
         });
         if (answer) return answer;

@@ -28,7 +28,7 @@ import { Provider } from './gen/provider_pb.js';
 import type { BalanceResponse, ReadResponse } from './gen/watcher_pb.js';
 import { explainUndone, isRestoredBelow, UndoneError, undoneTo } from './history.js';
 import type { Signer } from './key.js';
-import { Order, recipientOf, type Move, type Signed } from './move.js';
+import { Order, recipientOf, timeOf, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf, triesOf } from './names.js';
 import { decide } from './once.js';
 import { gatherFrom, Unproven } from './receipt.js';
@@ -327,9 +327,11 @@ export class Client {
   // It brings an order's conditions up to date. After a restore, the expiries of its earlier tries say nothing of when it may have been paid.
   async #asOf(status: StatusResponse, order: Order, options: CallOptions): Promise<Order> {
     const { expiry, cursor, conditions } = order;
-    const signed = expiry - status.constants!.moveLifetime;
-    const since =
-      conditions?.retrySpan && status.cursor ? await undoneTo(this.ledger, signed - conditions.retrySpan, cursor, options) : undefined;
+    const { moveLifetime, blockTimeNs } = status.constants!;
+    const [signed, span] = [expiry - moveLifetime, conditions?.retrySpan ?? 0n];
+    // The ledger forgets nothing within a move's lifetime, so a first try that is younger costs no question.
+    const old = isNamed(order) && timeOf(cursor) > 0 && timeOf(status.cursor) > timeOf(cursor) + Number(moveLifetime * blockTimeNs) / 1e6;
+    const since = (span > 0n || old) && status.cursor ? await undoneTo(this.ledger, signed - span, cursor, options) : undefined;
     if (since === undefined) return order.seeing(status);
     return new Order({ ...order, conditions: { ...conditions, retrySpan: signed > since ? signed - since : 0n } }).seeing(status);
   }
@@ -574,9 +576,13 @@ export class Client {
   /**
    * Asks for an account's balance in Kestrel: confirmed and, if a watcher has executed that far, as of the newest block. That is
    * one watcher's word. For the index of a purse, read each with `heldOf`. It tries each once, until an answer is whole, and asks that watcher first from then on.
+   * Pass the account as `account` gave it: this throws Restored if a restore has given its index to another. A bare index is whoever's has it now.
    */
-  balance(account: number, options: CallOptions = {}): Promise<BalanceResponse> {
-    return this.#watchers.balance(account, options);
+  async balance(account: Account | number, options: CallOptions = {}): Promise<BalanceResponse> {
+    if (typeof account !== 'object') return this.#watchers.balance(account, options);
+    const answer = await this.#watchers.balance(account.index, options);
+    if ((await this.account(account.key, account.asset?.id, options))?.index !== account.index) throw new Restored();
+    return answer;
   }
 
   /**
@@ -590,6 +596,7 @@ export class Client {
   /**
    * Asks what Kestrel made of a saved message, which `ledger.move` names. It may have rejected it, as it does an overdraft.
    * Nothing proves a verdict, so this throws unless every watcher gives the same one, and the words are its own.
+   * It throws Restored if a restore has taken the message's move from its place.
    */
   verdict(message: MessageID, options: CallOptions = {}): Promise<VerdictResponse> {
     return this.#watchers.verdict(message, options);

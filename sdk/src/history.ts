@@ -3,8 +3,8 @@
 import { ConnectError } from '@connectrpc/connect';
 
 import type { Client } from './client.js';
-import { Pruned, type CallOptions } from './failover.js';
-import { UndoneSchema, UnplacedSchema, type Undone, type Unplaced } from './schema.js';
+import { Pruned, Restored, type CallOptions } from './failover.js';
+import { UndoneSchema, UnplacedSchema, type MessageID, type Undone, type Unplaced } from './schema.js';
 
 /** A restore has undone the block of a cursor. Take back what you had from the events after `backTo`, and go on from that. */
 export class UndoneError extends Error {
@@ -40,6 +40,28 @@ export function explainUndone(error: unknown): unknown {
   if (!(error instanceof ConnectError)) return error;
   const [[undone], [unplaced]] = [error.findDetails(UndoneSchema), error.findDetails(UnplacedSchema)];
   return undone ? new UndoneError(error, undone) : unplaced ? new UnplacedError(error, unplaced) : error;
+}
+
+/**
+ * Asks watchers about a message's place. A restore can give that to another move, so the ledger is asked afterwards
+ * whether the message's own still has it, and this throws Restored if not. client/message.go is the original.
+ */
+export async function askAbout<T>(
+  ledger: Pick<Client['ledger'], 'move'>,
+  message: MessageID,
+  ask: (place: MessageID) => Promise<T>,
+  options: CallOptions,
+): Promise<T> {
+  const [answer] = await Promise.allSettled([ask({ ...message, move: '' })]);
+  if (message.move) {
+    const found = await ledger.move({ id: message.move }, options).catch((error) => {
+      if (!(error instanceof Pruned) || error.unheard) throw error; // A ledger that prunes cannot say that it lacks a move.
+    });
+    const now = found?.move?.message;
+    if (now?.epoch !== message.epoch || now.number !== (message.number ?? 0)) throw new Restored();
+  }
+  if (answer.status === 'rejected') throw answer.reason;
+  return answer.value;
 }
 
 /** Says whether the ledger has lost a block. A replica answers History only once it has every block that was committed before. */

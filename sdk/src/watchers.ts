@@ -9,7 +9,7 @@ import type { Client } from './client.js';
 import { dial, type CallOptions } from './failover.js';
 import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf, shareFloor } from './feed.js';
 import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_pb.js';
-import { explainUndone } from './history.js';
+import { askAbout, explainUndone } from './history.js';
 import type { FeedResponse, MessageID, VerdictResponse } from './schema.js';
 
 /** How long a watcher has to answer. */
@@ -101,17 +101,20 @@ export class Watchers {
     return height === '0' ? height : [height, index, ...cursor.split('-').slice(2)].join('-');
   }
 
-  async verdict(message: MessageID, { signal }: CallOptions): Promise<VerdictResponse> {
+  async #askAbout<T>(message: MessageID, ask: (watcher: Rpc<typeof Watcher>, place: MessageID) => Promise<T>, options: CallOptions) {
     checkRequest(Watcher.method.verdict, message);
-    const answers = await Promise.all(this.#watchers.map((watcher) => watcher.verdict(message, { signal, timeoutMs: PATIENCE_MS })));
-    if (answers.length === 0) throw new NoVerdict(NO_WATCHER);
-    return agreedVerdict(message, answers);
+    if (this.#watchers.length === 0) throw new NoVerdict(NO_WATCHER);
+    return askAbout(this.#client.ledger, message, (place) => Promise.all(this.#watchers.map((watcher) => ask(watcher, place))), options);
+  }
+
+  async verdict(message: MessageID, { signal }: CallOptions): Promise<VerdictResponse> {
+    const how = { signal, timeoutMs: PATIENCE_MS };
+    return agreedVerdict(message, await this.#askAbout(message, (watcher, place) => watcher.verdict(place, how), { signal }));
   }
 
   async result(message: MessageID, { signal }: CallOptions): Promise<{ verdict: VerdictResponse; result: Uint8Array }> {
-    checkRequest(Watcher.method.result, message);
-    const answers = await Promise.all(this.#watchers.map((watcher) => watcher.result(message, { signal, timeoutMs: PATIENCE_MS })));
-    if (answers.length === 0) throw new NoVerdict(NO_WATCHER);
+    const how = { signal, timeoutMs: PATIENCE_MS };
+    const answers = await this.#askAbout(message, (watcher, place) => watcher.result(place, how), { signal });
     if (new Set(answers.map((a) => bytesToHex(a.result))).size > 1) throw new NoVerdict(DISAGREE);
     const verdicts = answers.map((a) => a.verdict!);
     return { verdict: agreedVerdict(message, verdicts), result: answers[0]!.result };

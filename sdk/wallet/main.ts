@@ -15,6 +15,7 @@ import {
   Key,
   parseDollars,
   Restored,
+  type Account,
   type Alarms,
   type BalanceResponse,
   type StatusResponse,
@@ -262,13 +263,13 @@ class Wallet {
     const [account, head] = [this.#source, this.#standing?.status.head];
     if (!account || (this.#inKestrel?.unconfirmed && head === this.#balanceAsOf)) return;
     this.#balanceAsOf = head;
-    this.#inKestrel = await this.#askBalance(account.index).catch(() => undefined);
+    this.#inKestrel = await this.#askBalance(account).catch(() => undefined);
     this.#watcherFailed = !this.#inKestrel;
     await this.#draw();
   }
 
-  async #askBalance(index: number): Promise<BalanceResponse> {
-    const balance = await this.client.balance(index);
+  async #askBalance(account: Account): Promise<BalanceResponse> {
+    const balance = await this.client.balance(account);
     await this.#outbox.lookUpUnanswered(this.nodes.chain);
     return balance;
   }

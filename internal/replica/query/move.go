@@ -79,7 +79,7 @@ func (q *Service) describeMove(now forecast.View, m archive.Move) (*api.Move, er
 		described.To = m.To.String()
 	}
 	if m.Kind.Message() {
-		described.Message = &api.MessageID{Chain: q.Chain.String(), Epoch: m.Epoch, Number: m.Message}
+		described.Message = &api.MessageID{Chain: q.Chain.String(), Epoch: m.Epoch, Number: m.Message, Move: described.Id}
 	}
 	if !m.App.IsZero() {
 		described.App, described.Cells = m.App.String(), m.Cells

@@ -155,10 +155,11 @@ func (q *Service) describeIn(c *circumstances, w archive.Move) (*api.Withdrawal,
 	if err != nil {
 		return nil, err
 	}
+	id := w.ID.String()
 	described := &api.Withdrawal{
-		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(),
+		Id: id, Sender: w.Sender.String(), To: w.To.String(),
 		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
-		Message: &api.MessageID{Chain: q.Chain.String(), Epoch: w.Epoch, Number: w.Message},
+		Message: &api.MessageID{Chain: q.Chain.String(), Epoch: w.Epoch, Number: w.Message, Move: id},
 		Saved:   c.saved, Closed: c.closed, Confirmed: c.confirmed, Expected: c.expected, Latest: c.latest,
 	}
 	if settled.Status == abi.Accepted {

@@ -170,14 +170,14 @@ func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
 	return f, nil
 }
 
-// verdicts has those that the watcher can give at once.
+// verdicts has those that the watcher can give at once. The list is a moment old, and no restore is so quick, so it asks by places.
 func (e *Explorer) verdicts(ctx context.Context, list []*api.Withdrawal) map[string]apiJSON {
 	brief, cancel := context.WithTimeout(ctx, patience/4)
 	defer cancel()
 	verdicts := map[string]apiJSON{}
 	for _, w := range list {
 		if e.Watcher != nil && w.Sale == nil && !w.Stage.Final() {
-			verdicts[w.Id] = orNull(e.Watcher.Verdict(brief, w.Message))
+			verdicts[w.Id] = orNull(e.Watcher.Verdict(brief, w.Message.Place()))
 		}
 	}
 	return verdicts

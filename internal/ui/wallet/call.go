@@ -51,7 +51,9 @@ func (w *Wallet) Call(ctx context.Context, call chain.Call, e Estimate, as Notat
 			return errors.Join(w.report(receipt, text), v.err())
 		}
 		answer, err := w.resultOf(ctx, receipt.ID)
-		if err != nil {
+		if errors.Is(err, client.ErrRestored) {
+			return err
+		} else if err != nil {
 			w.note("Its result is not known: %v.", err)
 			return errors.Join(w.reportWith(receipt, v, text), v.err())
 		}
@@ -71,14 +73,14 @@ func (w *Wallet) Call(ctx context.Context, call chain.Call, e Estimate, as Notat
 }
 
 func (w *Wallet) resultOf(ctx context.Context, id chain.MoveID) (agreed *api.ResultResponse, _ error) {
-	saved, err := askOf(ctx, w, w.Ledger.Move, id)
+	saved, err := w.savedMove(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	agreed = &api.ResultResponse{}
 	for i, watcher := range w.Watchers {
 		answer, err := patiently(ctx, w, func() (*api.ResultResponse, error) {
-			return askOf(ctx, w, watcher.Result, saved.Move.GetMessage())
+			return askOf(ctx, w, watcher.Result, saved.Message.Place())
 		})
 		if err != nil {
 			return nil, fmt.Errorf("the watcher at %s: %w", watcher.Addr(), err)
@@ -88,7 +90,7 @@ func (w *Wallet) resultOf(ctx context.Context, id chain.MoveID) (agreed *api.Res
 		}
 		agreed = answer
 	}
-	return agreed, nil
+	return agreed, w.checkMessage(ctx, saved.Message)
 }
 
 // ReadState reports a stretch of an application's own state, on one watcher's word. The id is zero for a raw guest.

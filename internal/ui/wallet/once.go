@@ -390,7 +390,7 @@ func (j *job) retrying(o client.Order) client.Order {
 		case k.undone:
 			o = o.RetryingSince(k.since, j.status.Constants)
 		default:
-			o = o.Retrying(k.Order)
+			o = o.Spanning(k.Order)
 		}
 	}
 	if j.since != nil && !o.Reference.IsZero() {
@@ -493,6 +493,9 @@ func (w *Wallet) failure(ctx context.Context, j *job, m *api.Move) (why string, 
 		return why, nil
 	}
 	v := w.askVerdict(ctx, m.Message)
+	if v.lost() {
+		return "", v.err()
+	}
 	if v.answer != nil || v.rejected() {
 		w.markRejected(m.Id, v.rejected())
 	}

@@ -201,7 +201,9 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	for _, d := range answer.Withdrawals {
 		var v verdict
 		if heard && !arrived(d) {
-			v = w.askEveryWatcher(ctx, d.Message)
+			if v = w.askEveryWatcher(ctx, d.Message); v.lost() {
+				return v.err()
+			}
 			heard = v.answer != nil // A silent watcher must not cost its timeout for each line.
 		}
 		standing := strings.TrimSpace(d.Stage.Word() + " " + d.Rejection)

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,9 +14,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// reportWith is report, with the verdict as one more field of the JSON.
+// reportWith is report, with the verdict as one more field of the JSON. It says nothing of a move that a restore may have lost.
 func (w *Wallet) reportWith(value any, v verdict, text string) error {
-	if v.answer == nil {
+	if v.lost() {
+		return nil
+	} else if v.answer == nil {
 		return w.report(value, text)
 	}
 	return w.reportBeside(value, "verdict", v.answer, text)
@@ -74,7 +77,7 @@ func (w *Wallet) track(ctx context.Context, id chain.MoveID, answer *api.MoveRes
 
 func (w *Wallet) trackMessage(ctx context.Context, id chain.MoveID, m *api.Move, opening string, untilFinal bool) error {
 	v := w.verdictOf(ctx, m)
-	if err := w.reportWith(m, v, opening+v.why()+"\n"); err != nil || !untilFinal || v.answer.GetConfirmed() {
+	if err := w.reportWith(m, v, opening+v.why()+"\n"); err != nil || !untilFinal || v.answer.GetConfirmed() || v.lost() {
 		return errors.Join(err, v.err())
 	}
 	for wait.For(ctx, askAgainAfter) {
@@ -82,9 +85,15 @@ func (w *Wallet) trackMessage(ctx context.Context, id chain.MoveID, m *api.Move,
 		if err != nil {
 			return fmt.Errorf("waiting for epoch %d to be confirmed: %w", m.Message.Epoch, err)
 		}
-		if status.ConfirmedEpoch >= m.Message.Epoch {
-			v = w.verdictOn(ctx, id)
-			return errors.Join(w.reportWith(m, v, v.why()+"\n"), v.err(), v.unknown)
+		if status.ConfirmedEpoch < m.Message.Epoch {
+			continue
+		}
+		if m, err = w.savedMove(ctx, id); err != nil {
+			return err
+		}
+		if status.ConfirmedEpoch >= m.Message.Epoch { // After a restore it may have been saved again, in a later epoch.
+			v = w.verdictOf(ctx, m)
+			return errors.Join(w.reportWith(m, v, v.why()+"\n"), cmp.Or(v.err(), v.unknown))
 		}
 	}
 	return ctx.Err()
@@ -94,7 +103,9 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 	shown := m.Withdrawal
 	var v verdict
 	if !arrived(shown) {
-		v = w.askVerdict(ctx, m.Message)
+		if v = w.askVerdict(ctx, m.Message); v.lost() {
+			return v.err()
+		}
 		opening += v.why() + "\n"
 	}
 	err := w.reportWith(shown, v, opening+describeStage(shown, v))

@@ -69,9 +69,14 @@ func (v verdict) why() string {
 // rejected reports whether any watcher says so.
 func (v verdict) rejected() bool { return errors.Is(v.err(), ErrRejected) }
 
+// lost reports whether a restore may have undone the move.
+func (v verdict) lost() bool { return errors.Is(v.unknown, client.ErrRestored) }
+
 // err is nil if no watcher objects to the move, and either one accepts it or none is named.
 func (v verdict) err() error {
 	switch {
+	case v.lost():
+		return v.unknown
 	case v.unheard:
 		return &NoVerdictError{v.unknown}
 	case v.answer == nil && v.objection != "":
@@ -85,11 +90,34 @@ func (v verdict) err() error {
 }
 
 func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
-	answer, err := askOf(ctx, w, w.Ledger.Move, id)
+	m, err := w.savedMove(ctx, id)
 	if err != nil {
 		return verdict{unknown: err, unheard: len(w.Watchers) > 0}
 	}
-	return w.verdictOf(ctx, answer.Move)
+	return w.verdictOf(ctx, m)
+}
+
+// savedMove looks up a move that the ledger has said is saved.
+func (w *Wallet) savedMove(ctx context.Context, id chain.MoveID) (*api.Move, error) {
+	answer, err := askOf(ctx, w, w.Ledger.Move, id)
+	if err == nil && answer.Move == nil {
+		err = client.ErrDisplaced
+	}
+	return answer.GetMove(), explainMissing(err)
+}
+
+// checkMessage follows the watchers' answers about a message's place. It fails unless those were about the message's own move.
+func (w *Wallet) checkMessage(ctx context.Context, message *api.MessageID) error {
+	_, err := ask(ctx, w, func(ctx context.Context) (struct{}, error) { return struct{}{}, w.Ledger.CheckMessage(ctx, message) })
+	return explainMissing(err)
+}
+
+// explainMissing is for the search for a move that the ledger had a moment ago. One that prunes cannot say that it lacks a move.
+func explainMissing(err error) error {
+	if errors.Is(err, client.ErrPruned) && !errors.Is(err, client.ErrUnheard) {
+		return fmt.Errorf("%w, unless it has just pruned that", client.ErrDisplaced)
+	}
+	return err
 }
 
 // verdictOf needs no watcher for a deposit that the ledger has refunded.
@@ -118,16 +146,19 @@ func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) verdict
 // askEveryWatcher gives only a verdict that they all give, and in its own words. Nothing
 // proves one, and a liar may choose a moment when the honest watcher is down or behind.
 func (w *Wallet) askEveryWatcher(ctx context.Context, message *api.MessageID) verdict {
-	ctx, cancel := context.WithTimeout(ctx, min(w.Timeout, verdictPatience))
+	brief, cancel := context.WithTimeout(ctx, min(w.Timeout, verdictPatience))
 	defer cancel()
 	verdicts := make([]verdict, len(w.Watchers))
 	var asking sync.WaitGroup
 	for i, watcher := range w.Watchers {
-		asking.Go(func() { verdicts[i].answer, verdicts[i].unknown = watcher.Verdict(ctx, message) })
+		asking.Go(func() { verdicts[i].answer, verdicts[i].unknown = watcher.Verdict(brief, message.Place()) })
 	}
 	asking.Wait()
 	if len(verdicts) == 0 {
 		return verdict{unknown: errNoWatcher}
+	}
+	if err := w.checkMessage(ctx, message); err != nil {
+		return verdict{unknown: err, unheard: true}
 	}
 	var all verdict
 	var first *api.VerdictResponse

@@ -14,10 +14,10 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger_common.proto.
  */
 export const file_ledger_common: GenFile = /*@__PURE__*/
-  fileDesc("ChNsZWRnZXJfY29tbW9uLnByb3RvEgprZXN0cmVsLnYxIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCJFCgVMaW1pdBIMCgRuYW1lGAEgASgJEgsKA3doeRgCIAEoCRIhCgV1bnRpbBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50IjwKDERlbm9taW5hdGlvbhIKCgJpZBgBIAEoCRIOCgZzeW1ib2wYAiABKAkSEAoIZGVjaW1hbHMYAyABKA0qjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBkInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
+  fileDesc("ChNsZWRnZXJfY29tbW9uLnByb3RvEgprZXN0cmVsLnYxIkcKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0SDAoEbW92ZRgEIAEoCSJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIkUKBUxpbWl0EgwKBG5hbWUYASABKAkSCwoDd2h5GAIgASgJEiEKBXVudGlsGAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQiPAoMRGVub21pbmF0aW9uEgoKAmlkGAEgASgJEg4KBnN5bWJvbBgCIAEoCRIQCghkZWNpbWFscxgDIAEoDSqPAQoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhEKDVNUQUdFX0NMQUlNRUQQAhISCg5TVEFHRV9ESVNQVVRFRBADEhMKD1NUQUdFX0NPTkZJUk1FRBAEEg4KClNUQUdFX1BBSUQQBRISCg5TVEFHRV9SRUpFQ1RFRBAGQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_google_protobuf_timestamp]);
 
 /**
- * MessageID names the number'th message of an epoch, counting from 0.
+ * MessageID names the number'th message of an epoch, counting from 0. A restore can give that place to another move, so pass it on whole.
  *
  * @generated from message kestrel.v1.MessageID
  */
@@ -36,6 +36,13 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
    * @generated from field: uint32 number = 3;
    */
   number: number;
+
+  /**
+   * The id of the move that has that place. Without it, a watcher tells of whichever move has the place now.
+   *
+   * @generated from field: string move = 4;
+   */
+  move: string;
 };
 
 /**

@@ -826,6 +826,7 @@ export const Watcher: GenService<{
    * Verdict says what Kestrel made of a message, within a block of its saving.
    * It fails with "not_found" if this watcher missed the epoch, or has lost its
    * disk since, and cannot execute it again, as when the replicas have pruned the blocks.
+   * It fails with "aborted" if a restore has taken the message's move from its place, and with "out_of_range" if the replicas keep no block with that move.
    *
    * @generated from rpc kestrel.v1.Watcher.Verdict
    */
