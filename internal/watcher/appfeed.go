@@ -76,7 +76,7 @@ func (w watcher) describeCalls(ctx context.Context, v view, events []*api.Event,
 			e.AppCall.Message.Chain = w.chain.String()
 			e.AppCall.App, err = w.idOf(ctx, v, numbers[e])
 		} else if m := e.Move; m.PlainKind() == chain.KindCall.String() && m.App != "" && e.Verdict.GetAccepted() {
-			e.AppCall = &api.AppCall{App: m.App, Message: m.Message}
+			e.AppCall = &api.AppCall{App: m.App, Message: m.Message.Place()} // Watchers must agree, whichever release their replicas run.
 		}
 		if err == nil && e.AppCall != nil && e.Kind != api.EventKind_EVENT_KIND_ADJUSTMENT {
 			err = w.addEmitted(ctx, v, e.AppCall)
