@@ -17,6 +17,9 @@ func (e *Event) Credit(account chain.Key, own ...chain.Key) uint64 {
 // CreditValue is Credit for the feed of any asset.
 func (e *Event) CreditValue(account chain.Key, own ...chain.Key) chain.Amount {
 	received := e.ReceivedValue()
+	if e.AppCall.GetOwnCall() != "" {
+		return received.Asset.Of(0)
+	}
 	if received.Units == 0 || e.Kind == EventKind_EVENT_KIND_ADJUSTMENT {
 		return received
 	}

@@ -872,7 +872,9 @@ type AppCall struct {
 	// What the call emitted, in the caller's feed and in the application's. An adjustment has none.
 	Events []*AppEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
 	// The watcher has not kept them, as when the epoch had more results than it keeps.
-	EventsLost    bool `protobuf:"varint,5,opt,name=events_lost,json=eventsLost,proto3" json:"events_lost,omitempty"`
+	EventsLost bool `protobuf:"varint,5,opt,name=events_lost,json=eventsLost,proto3" json:"events_lost,omitempty"`
+	// Set for an adjustment if the feed's own key made the call: the call's id. What it brought is then no new money.
+	OwnCall       string `protobuf:"bytes,6,opt,name=own_call,json=ownCall,proto3" json:"own_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,13 @@ func (x *AppCall) GetEventsLost() bool {
 		return x.EventsLost
 	}
 	return false
+}
+
+func (x *AppCall) GetOwnCall() string {
+	if x != nil {
+		return x.OwnCall
+	}
+	return ""
 }
 
 // AppEvent is an application's own claim, and moves no money.
@@ -1143,14 +1152,15 @@ const file_ledger_feed_proto_rawDesc = "" +
 	"\n" +
 	"sent_units\x18f \x01(\x04R\tsentUnits\x12&\n" +
 	"\x0fledger_in_units\x18g \x01(\x04R\rledgerInUnits\x12(\n" +
-	"\x10ledger_out_units\x18h \x01(\x04R\x0eledgerOutUnits\"\xc3\x01\n" +
+	"\x10ledger_out_units\x18h \x01(\x04R\x0eledgerOutUnits\"\xde\x01\n" +
 	"\aAppCall\x12\x10\n" +
 	"\x03app\x18\x01 \x01(\tR\x03app\x12/\n" +
 	"\amessage\x18\x02 \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\x12\x1b\n" +
 	"\x06caller\x18\x03 \x01(\rH\x00R\x06caller\x88\x01\x01\x12,\n" +
 	"\x06events\x18\x04 \x03(\v2\x14.kestrel.v1.AppEventR\x06events\x12\x1f\n" +
 	"\vevents_lost\x18\x05 \x01(\bR\n" +
-	"eventsLostB\t\n" +
+	"eventsLost\x12\x19\n" +
+	"\bown_call\x18\x06 \x01(\tR\aownCallB\t\n" +
 	"\a_caller\" \n" +
 	"\bAppEvent\x12\x14\n" +
 	"\x05words\x18\x01 \x03(\x04R\x05words\"\xab\x01\n" +

@@ -141,7 +141,9 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	if !o.NoAccountFee {
 		o.Move = LimitAccountFee(o.Move, status.AccountPrice)
 	}
-	o.Move = LimitRoomFee(o.Move, status)
+	if !o.NoRoomFee {
+		o.Move = LimitRoomFee(o.Move, status)
+	}
 	a := &auction{client: c, status: status, constants: status.Constants.Chain(), price: status.AccountPrice, order: o}
 	a.tip, _, err = a.currentTip(ctx)
 	return a, err

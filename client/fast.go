@@ -33,7 +33,7 @@ type FastExit struct {
 	// InAsset takes the place of Amount if the asset is not dollars, and Seller is then the index of the sender's purse.
 	// The sender pays the fee, the tip and any account from its dollars on the ledger, and the recipient gets the whole price.
 	InAsset chain.Amount
-	// MostCostUnits then takes the place of MostCost. With 0 it is a hundredth of the amount, rounded up.
+	// MostCostUnits then takes the place of MostCost. With 0 it is a hundredth of the amount, rounded down.
 	MostCostUnits uint64
 }
 
@@ -48,7 +48,7 @@ func (x FastExit) amount() chain.Amount {
 // mostCost is in the withdrawal's asset, and always leaves something to arrive.
 func (x FastExit) mostCost() uint64 {
 	if a := x.InAsset; !a.Asset.IsDollars() {
-		return min(cmp.Or(x.MostCostUnits, (a.Units-1)/100+1), a.Units-1)
+		return min(cmp.Or(x.MostCostUnits, a.Units/100), a.Units-1)
 	}
 	return min(min(cmp.Or(x.MostCost, DefaultMostCost(x.Amount)), x.Amount)+x.AccountFee, x.Amount-1)
 }

@@ -18,11 +18,16 @@ type appCmd struct {
 
 // roomFeeFlag gives a command that buys cells its limit on their price.
 type roomFeeFlag struct {
-	MaxRoomFee uint64 `type:"dollars" env:"-" placeholder:"DOLLARS" help:"The most to pay for cells. By default, a quarter more than they cost now."`
+	MaxRoomFee *limit `env:"-" placeholder:"DOLLARS" help:"The most to pay for cells, or 0 to buy none. By default, a quarter more than they cost now."`
 }
 
-func (f roomFeeFlag) room(cells uint64) chain.Room {
-	return chain.Room{Cells: cells, MaxFee: f.MaxRoomFee}
+// room also tells the wallet of a limit of 0, which the move cannot tell from none.
+func (f roomFeeFlag) room(w *wallet.Wallet, cells uint64) chain.Room {
+	if f.MaxRoomFee == nil {
+		return chain.Room{Cells: cells}
+	}
+	w.NoRoomFee = *f.MaxRoomFee == 0
+	return chain.Room{Cells: cells, MaxFee: uint64(*f.MaxRoomFee)}
 }
 
 type appDeployCmd struct {
@@ -34,7 +39,7 @@ type appDeployCmd struct {
 }
 
 func (c *appDeployCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	move := chain.Deploy{Image: string(c.Image), Room: c.room(c.Cells)}
+	move := chain.Deploy{Image: string(c.Image), Room: c.room(w, c.Cells)}
 	if err := chain.CheckFields(move); err != nil {
 		return err
 	}
@@ -51,7 +56,7 @@ type appRoomCmd struct {
 }
 
 func (c *appRoomCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	move := chain.BuyRoom{App: c.App, Room: c.room(c.Cells)}
+	move := chain.BuyRoom{App: c.App, Room: c.room(w, c.Cells)}
 	if err := chain.CheckFields(move); err != nil {
 		return err
 	}

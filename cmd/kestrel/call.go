@@ -74,7 +74,7 @@ func (c *callCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wallet
 	for _, word := range c.Words {
 		data = binary.LittleEndian.AppendUint64(data, word)
 	}
-	call := chain.Call{Allowance: c.Allowance, Argument: c.Argument, Seed: c.Seed, Data: string(data), App: c.App, Room: c.room(c.Cells)}
+	call := chain.Call{Allowance: c.Allowance, Argument: c.Argument, Seed: c.Seed, Data: string(data), App: c.App, Room: c.room(w, c.Cells)}
 	if call, err = c.withMoney(ctx, w, call); err != nil {
 		return err
 	}

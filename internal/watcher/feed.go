@@ -108,6 +108,9 @@ func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedR
 	if err := w.addChanges(ctx, v, r, account, feed); err != nil {
 		return nil, err
 	}
+	if err := w.markOwnCalls(ctx, owner.key.String(), feed); err != nil {
+		return nil, err
+	}
 	err = daemon.Aside(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, feedPatience)
 		defer cancel()

@@ -44,6 +44,8 @@ export async function gatherAlarms(
   { watchers = [], providers = [], chain, fetch }: AlarmSources,
   { signal, asset }: CallOptions & { asset?: { number: number; alarm: string } } = {},
 ): Promise<Alarms> {
+  if (asset !== undefined && typeof asset?.number !== 'number')
+    throw new TypeError('the asset must be what client.asset gives; for dollars, leave it out');
   const sources = [...new Set([...watchers, ...providers])];
   const send = naming(() => chain, fetch);
   const answers = await Promise.allSettled(

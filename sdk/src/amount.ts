@@ -8,7 +8,21 @@ export interface Denominated {
   decimals: number;
 }
 
-const placesOf = (asset?: Denominated) => (asset?.id ? asset.decimals : 2);
+const WRONG_ASSET = "an asset is given as its denomination, such as (await client.asset('EUR')).denomination; for dollars, leave it out";
+
+/** Gives an asset's id, or '' for dollars. It throws for anything else, which JavaScript lets a caller pass and which must not be taken for dollars. */
+export function assetId(asset: Pick<Denominated, 'id'> | undefined): string {
+  if (asset === undefined) return '';
+  const { id, symbol } = (asset ?? {}) as Partial<Denominated>;
+  if (typeof id !== 'string' || (id === '' && symbol && symbol !== 'USD')) throw new TypeError(WRONG_ASSET);
+  return id;
+}
+
+function placesOf(asset?: Denominated): number {
+  if (!assetId(asset)) return 2;
+  if (!Number.isInteger(asset!.decimals)) throw new TypeError(WRONG_ASSET);
+  return asset!.decimals;
+}
 
 /** Writes units as, for example, 1250.00, which people, programs and spreadsheets all read as a number. */
 export function plainAmount(units: bigint, asset?: Denominated): string {

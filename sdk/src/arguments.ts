@@ -9,6 +9,9 @@ const MAX_REQUEST = 96 << 10;
 /** For these fields 0 is something in particular, and not "none". */
 const POSITIONS = ['account', 'index', 'offset', 'length', 'epoch', 'number'];
 
+/** The encoder would take null in these for dollars. */
+const ASSETS = ['asset', 'payeeAsset'];
+
 const isWhole = (value: unknown) => ['number', 'bigint', 'string'].includes(typeof value) && /^\d+$/.test(String(value));
 
 function checkField({ localName, scalar, oneof }: DescField, request: Record<string, any>) {
@@ -20,6 +23,8 @@ function checkField({ localName, scalar, oneof }: DescField, request: Record<str
   if (!given || (value === undefined && !POSITIONS.includes(localName))) return;
   if ((scalar === ScalarType.UINT32 || scalar === ScalarType.UINT64) && !isWhole(value))
     throw new Error(`${localName} must be a whole number`);
+  if (ASSETS.includes(localName) && typeof value !== 'string')
+    throw new Error(`${localName} must be a symbol or an id; for dollars, leave it out`);
   if (scalar === ScalarType.BOOL && typeof value !== 'boolean') throw new Error(`${localName} must be true or false`);
 }
 

@@ -3,7 +3,7 @@
 
 import { Code, ConnectError } from '@connectrpc/connect';
 
-import type { Denominated } from './amount.js';
+import { assetId, type Denominated } from './amount.js';
 import type { Event, Sale } from './schema.js';
 
 /** The money of a move: so many cents, or so many units of the asset with an id. */
@@ -11,7 +11,7 @@ export type Sum = { amount: bigint; asset?: undefined; units?: undefined } | { a
 
 /** Gives the fields of a move for some units of an asset, or of dollars: `{ kind: 'pay', to, ...sumOf(units, euros) }`. */
 export const sumOf = (units: bigint, asset: Pick<Denominated, 'id'> | undefined): Sum =>
-  asset?.id ? { asset: asset.id, units } : { amount: units };
+  assetId(asset) ? { asset: asset!.id, units } : { amount: units };
 
 /** Takes anything but an object for cents. */
 export const asSum = (sum: bigint | Sum): Sum => (typeof sum === 'object' && sum ? sum : { amount: sum });

@@ -74,6 +74,10 @@ export interface Exit {
   maxTip: bigint;
 }
 
+/** Gives the least that may arrive if the seller names no limit. The hundredth is rounded down. */
+export const leastByDefault = ({ asset, amount, accountFee }: Pick<Exit, 'asset' | 'amount' | 'accountFee'>): bigint =>
+  amount - amount / 100n - (asset ? 0n : 25n + accountFee);
+
 /** A provider's part in one withdrawal. All but the two counts are of the latest try. */
 interface Bidder {
   provider: Known;
@@ -183,8 +187,8 @@ export class Selling {
   }
 
   #fault(q: Quote, tip: bigint): string {
-    const { chain, seller, asset, amount, accountFee } = this.exit;
-    const least = this.exit.least ?? amount - (asset ? (amount + 99n) / 100n : 25n + amount / 100n + accountFee);
+    const { chain, seller, asset, amount } = this.exit;
+    const least = this.exit.least ?? leastByDefault(this.exit);
     if (q.seller !== seller || priceOf(q) > amount || !verifyQuote(q, chain, sumOf(amount, asset))) return 'gave a false quote.';
     const arrives = this.#arrives(q, tip);
     if (arrives <= 0n) return 'would leave nothing, after the fee and the tip.';

@@ -182,7 +182,7 @@ export function creditOf(event: Event, address: string, own: string[] = []): big
 /** Is `creditOf` for the feed of any asset, in the units of that. */
 export function creditUnitsOf(event: Event, address: string, own: string[] = []): bigint {
   const [{ kind, move }, received, me] = [event, receivedOf(event), formatAddress(parseAddress(address))];
-  if (kind === EventKind.ADJUSTMENT) return received;
+  if (kind === EventKind.ADJUSTMENT) return event.appCall?.ownCall ? 0n : received;
   if (move?.to !== me || [me, ...own].some((mine) => mine.toLowerCase() === move.sender)) return 0n;
   return kind === EventKind.PAYOUT && move.withdrawal?.sale ? 0n : received;
 }

@@ -55,5 +55,7 @@ export function roomPrice(move: Move, cellsSold: bigint): bigint {
 /** Gives a move that buys cells, and names no `maxRoomFee`, a quarter more than their present price, which may rise while it waits. */
 export function limitRoomFee(move: Move, cellsSold: bigint): Move {
   const price = roomPrice(move, cellsSold);
-  return price === 0n || ('maxRoomFee' in move && move.maxRoomFee) ? move : ({ ...move, maxRoomFee: price + price / 4n } as Move);
+  return price === 0n || ('maxRoomFee' in move && move.maxRoomFee !== undefined)
+    ? move
+    : ({ ...move, maxRoomFee: price + price / 4n } as Move);
 }

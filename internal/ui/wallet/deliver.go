@@ -19,7 +19,7 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 	if err := w.limitAccountFee(ctx, j); err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}
-	if err := limitRoomFee(j); err != nil {
+	if err := w.limitRoomFee(j); err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}
 	if err := w.checkOverdraft(ctx, j); err != nil {

@@ -61,8 +61,10 @@ func checkForKernel(move chain.Move, status *api.StatusResponse) error {
 }
 
 // limitRoomFee says how much the job's move may pay for the cells that it buys.
-func limitRoomFee(j *job) error {
-	j.move = client.LimitRoomFee(j.move, j.status)
+func (w *Wallet) limitRoomFee(j *job) error {
+	if !w.NoRoomFee {
+		j.move = client.LimitRoomFee(j.move, j.status)
+	}
 	if price, limit := client.RoomPrice(j.move, j.status), chain.RoomOf(j.move).MaxFee; price > limit {
 		return fmt.Errorf("its %d cells cost %s, and --max-room-fee allows %s", chain.CellsOf(j.move), phrase.Dollars(price), phrase.Dollars(limit))
 	}

@@ -42,7 +42,7 @@ func (w *Wallet) estimated(ctx context.Context, status *api.StatusResponse, call
 	}
 	if e.Room && trial.CellsToBuy > 0 {
 		call.Room = chain.Room{Cells: trial.CellsToBuy, MaxFee: call.Room.MaxFee}
-		if call.Room.MaxFee == 0 {
+		if call.Room.MaxFee == 0 && !w.NoRoomFee {
 			call.Room.MaxFee = min(chain.RoomOf(client.LimitRoomFee(call, status)).MaxFee, mostEstimatedRoomFee)
 		}
 	}

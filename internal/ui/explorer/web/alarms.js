@@ -627,12 +627,12 @@ oGaGVpZ2h0GAEgASgEEiEKBmV2ZW50cxgCIAMoCzIRLmtlc3RyZWwudjEuRXZlbnQSDAoEbW9yZRgDIA
 ABKAgSDgoGcmVzdW1lGAkgASgJEiYKCXN0cmV0Y2hlcxgKIAMoCzITLmtlc3RyZWwudjEuU3RyZXRjaBInCgVhc3NldBhkIAEoCzIYLmtlc3RyZWwudjEuRGVub21pbmF0aW9uIjEKB1N0cmV0Y2gSDQoFZmlyc3QYASABKAQSCwoDZXJhGAIgASgESgQIAxAESgQIBB\
 AFIrADCgVFdmVudBIOCgZjdXJzb3IYASABKAkSIwoEa2luZBgCIAEoDjIVLmtlc3RyZWwudjEuRXZlbnRLaW5kEh4KAmF0GAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSHgoEbW92ZRgEIAEoCzIQLmtlc3RyZWwudjEuTW92ZRIQCghyZWNlaXZlZBgFIAEoBBIMCg\
 RzZW50GAYgASgEEiwKB3ZlcmRpY3QYByABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIRCglsZWRnZXJfaW4YCCABKAQSEgoKbGVkZ2VyX291dBgJIAEoBBIOCgZyZXN1bWUYCiABKAkSJQoIYXBwX2NhbGwYWiABKAsyEy5rZXN0cmVsLnYxLkFwcENhbG\
-wSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhIWCg5yZWNlaXZlZF91bml0cxhlIAEoBBISCgpzZW50X3VuaXRzGGYgASgEEhcKD2xlZGdlcl9pbl91bml0cxhnIAEoBBIYChBsZWRnZXJfb3V0X3VuaXRzGGggASgEIpkBCgdBcHBDYWxsEg\
-sKA2FwcBgBIAEoCRImCgdtZXNzYWdlGAIgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSEwoGY2FsbGVyGAMgASgNSACIAQESJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudBITCgtldmVudHNfbG9zdBgFIAEoCEIJCgdfY2FsbGVyIhkKCEFwcE\
-V2ZW50Eg0KBXdvcmRzGAEgAygEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3N0GAYgASgIKtkCCglFdmVudE\
-tpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTE\
-UQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoSFwoTRVZFTlRfS0lORF9FTUlTU0lPThBaEhMKD0\
-VWRU5UX0tJTkRfTUlOVBBkEhMKD0VWRU5UX0tJTkRfQlVSThBlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw",[W,Xn]);var vt=class extends Error{constructor(n,r,o=`answered ${n?`HTTP ${n}`:"with a redirection"}, which is not a replica's answer`){super(`${new URL(r).host} ${o}; check the address, and any gateway in fr\
+wSJwoFYXNzZXQYZCABKAsyGC5rZXN0cmVsLnYxLkRlbm9taW5hdGlvbhIWCg5yZWNlaXZlZF91bml0cxhlIAEoBBISCgpzZW50X3VuaXRzGGYgASgEEhcKD2xlZGdlcl9pbl91bml0cxhnIAEoBBIYChBsZWRnZXJfb3V0X3VuaXRzGGggASgEIqsBCgdBcHBDYWxsEg\
+sKA2FwcBgBIAEoCRImCgdtZXNzYWdlGAIgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSEwoGY2FsbGVyGAMgASgNSACIAQESJAoGZXZlbnRzGAQgAygLMhQua2VzdHJlbC52MS5BcHBFdmVudBITCgtldmVudHNfbG9zdBgFIAEoCBIQCghvd25fY2FsbBgGIAEoCU\
+IJCgdfY2FsbGVyIhkKCEFwcEV2ZW50Eg0KBXdvcmRzGAEgAygEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3\
+N0GAYgASgIKtkCCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBB\
+ITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoSFwoTRVZFTlRfS0\
+lORF9FTUlTU0lPThBaEhMKD0VWRU5UX0tJTkRfTUlOVBBkEhMKD0VWRU5UX0tJTkRfQlVSThBlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw",[W,Xn]);var vt=class extends Error{constructor(n,r,o=`answered ${n?`HTTP ${n}`:"with a redirection"}, which is not a replica's answer`){super(`${new URL(r).host} ${o}; check the address, and any gateway in fr\
 ont of it`);this.status=n}status;name="GatewayError"};var Ys=({hostname:e})=>/^(localhost|127(\.\d+){3}|\[::1\])$/.test(e),Wc=3e3;globalThis.process?.getBuiltinModule?.("node:diagnostics_channel")?.subscribe("undici:client:sendHeaders",e=>{e.request.path.
 includes("/kestrel.v1.")&&e.socket.setKeepAlive?.(!0,Wc)});var Oc=/CERT|UNABLE_TO_VERIFY/;function Uc({status:e,headers:t}){return e===200?!/^application\/(connect\+)?proto/.test(t.get("content-type")??
 ""):e<400||e===501||e===511}var Dc=e=>t=>new Promise((n,r)=>{t.signal.throwIfAborted(),t.signal.addEventListener("abort",()=>r(t.signal.reason)),e(t).then(n,r)}),Kc=e=>t=>e(t).catch(n=>{throw!(n instanceof
@@ -659,11 +659,12 @@ xkaW5ncxhkIAMoCzITLmtlc3RyZWwudjEuSG9sZGluZyJBCgdIb2xkaW5nEicKBWFzc2V0GAEgASgLMh
 VxdWVzdBoZLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1cxJCCgdCYWxhbmNlEhoua2VzdHJlbC52MS5CYWxhbmNlUmVxdWVzdBobLmtlc3RyZWwudjEuQmFsYW5jZVJlc3BvbnNlEj0KB1ZlcmRpY3QSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBobLmtlc3RyZWwudjEuVm\
 VyZGljdFJlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USOQoEUGFnZRIXLmtlc3RyZWwudjEuUGFnZVJlcXVlc3QaGC5rZXN0cmVsLnYxLlBhZ2VSZXNwb25zZRI7CgZSZXN1bHQSFS5rZXN0cm\
 VsLnYxLk1lc3NhZ2VJRBoaLmtlc3RyZWwudjEuUmVzdWx0UmVzcG9uc2USOQoEUmVhZBIXLmtlc3RyZWwudjEuUmVhZFJlcXVlc3QaGC5rZXN0cmVsLnYxLlJlYWRSZXNwb25zZRI2CgNUcnkSFi5rZXN0cmVsLnYxLlRyeVJlcXVlc3QaFy5rZXN0cmVsLnYxLlRyeV\
-Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw",[W,Jn]);var Ds=is(Jc,0);var Pc=4e3,Qc=16384,zc=1e3;async function nh(e,{watchers:t=[],providers:n=[],chain:r,fetch:o},{signal:s,asset:a}={}){let i=[...new Set([...t,...n])],c=Us(()=>r,o),u=await Promise.allSettled(i.map(async g=>Ws(
-Ds,g,c,Qc).status({},{signal:s,timeoutMs:Pc})));s?.throwIfAborted();let m=e?.alarm||a?.alarm,f={raised:m?[{source:"the ledger",text:m}]:[],threats:[],unheard:[],unknown:!1};return u.forEach((g,d)=>{let p=(q,ee)=>q.
-push({source:Os(i[d]),text:ee.slice(0,zc)});if(g.status==="rejected")return p(f.unheard,String(g.reason));let b=g.value.alarm||a&&g.value.assetAlarms[a.number],{vouches:y,vouchesForKept:S,doubt:C,why:_,
-agrees:K,falseClaims:I,epoch:N,ticksLeft:j}=g.value;if(b)return p(f.raised,b);!y&&!(S&&e?.trustedGuest)&&p(f.unheard,C||_||"it gives no reason, so it may need an upgrade"),!K&&I>0&&p(f.threats,`a fals\
-e claim about epoch ${N} is ahead, and can win in ${j} ticks unless an honest validator answers it`)}),{...f,unknown:(i.length>0||!e?.trustedGuest)&&f.unheard.length===i.length}}export{nh as gatherAlarms};
+Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw",[W,Jn]);var Ds=is(Jc,0);var Pc=4e3,Qc=16384,zc=1e3;async function nh(e,{watchers:t=[],providers:n=[],chain:r,fetch:o},{signal:s,asset:a}={}){if(a!==void 0&&typeof a?.number!="number")throw new TypeError("the asset must be wh\
+at client.asset gives; for dollars, leave it out");let i=[...new Set([...t,...n])],c=Us(()=>r,o),u=await Promise.allSettled(i.map(async g=>Ws(Ds,g,c,Qc).status({},{signal:s,timeoutMs:Pc})));s?.throwIfAborted();
+let m=e?.alarm||a?.alarm,f={raised:m?[{source:"the ledger",text:m}]:[],threats:[],unheard:[],unknown:!1};return u.forEach((g,d)=>{let p=(q,ee)=>q.push({source:Os(i[d]),text:ee.slice(0,zc)});if(g.status===
+"rejected")return p(f.unheard,String(g.reason));let b=g.value.alarm||a&&g.value.assetAlarms[a.number],{vouches:y,vouchesForKept:S,doubt:C,why:_,agrees:K,falseClaims:I,epoch:N,ticksLeft:j}=g.value;if(b)
+return p(f.raised,b);!y&&!(S&&e?.trustedGuest)&&p(f.unheard,C||_||"it gives no reason, so it may need an upgrade"),!K&&I>0&&p(f.threats,`a false claim about epoch ${N} is ahead, and can win in ${j} ti\
+cks unless an honest validator answers it`)}),{...f,unknown:(i.length>0||!e?.trustedGuest)&&f.unheard.length===i.length}}export{nh as gatherAlarms};
 /*! Bundled license information:
 
 @scure/base/index.js:
