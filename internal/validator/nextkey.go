@@ -16,23 +16,30 @@ import (
 // NextKeyFile lies beside a validator's key, unless its settings name another.
 const NextKeyFile = "next.key"
 
-// watchNextKey gives the seat whatever key is in the file for the next one, so that a rekey needs no restart.
-// Without such a file it gives the one in the key's own, since the operator may have moved the next key there already.
-// It runs beside everything else, because a disk may hang.
-func (v *Validator) watchNextKey(ctx context.Context, c Config) {
+// watchKeys gives the seat the keys that are in its two files, so that a rekey needs no restart. With no file for the next key,
+// that is the one in the key's own, since the operator may have moved it there already. It runs beside everything else, because a disk may hang.
+func (v *Validator) watchKeys(ctx context.Context, c Config) {
 	path := cmp.Or(c.NextKey, filepath.Join(filepath.Dir(c.Key), NextKeyFile))
+	own, next := v.options.Seat.Secret, v.options.Seat.Secret
 	for failed := false; ctx.Err() == nil; wait.For(ctx, time.Second) {
-		secret, err := client.ReadKey(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			secret, err = client.ReadKey(c.Key)
+		inNext, nextErr := client.ReadKey(path) // This comes first, so that a key which is moved meanwhile is found in the other.
+		inOwn, ownErr := client.ReadKey(c.Key)
+		if ownErr == nil {
+			own = inOwn
 		}
-		if err == nil {
-			_, before := v.seat.Keys()
-			v.seat.HoldNext(secret)
-			if _, next := v.seat.Keys(); next != before && next != (chain.Key{}) {
-				v.log.Info("it holds a next playing key, and will play with that once the owner names it", "key", next)
-			}
-		} else if !failed {
+		if errors.Is(nextErr, fs.ErrNotExist) {
+			inNext, nextErr = inOwn, ownErr
+		}
+		if nextErr == nil {
+			next = inNext
+		}
+		before := v.seat.Keys().Next
+		v.seat.Hold(own, next)
+		if next := v.seat.Keys().Next; next != before && next != (chain.Key{}) {
+			v.log.Info("it holds a next playing key, and will play with that once the owner names it", "key", next)
+		}
+		err := cmp.Or(nextErr, ownErr)
+		if err != nil && !failed {
 			v.log.Warn("cannot read a playing key, and keeps those that it holds", "error", err)
 		}
 		failed = err != nil

@@ -77,7 +77,7 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	go v.watchSpeed(ctx)
-	go v.watchNextKey(ctx, c)
+	go v.watchKeys(ctx, c)
 	served := make(chan error, 1)
 	go func() {
 		defer cancel()

@@ -20,16 +20,16 @@ import (
 type outlook struct {
 	seat.News
 	holdings
-	now            time.Time
-	owner, playing chain.Key
-	process        *api.ValidatorStatus
+	now     time.Time
+	owner   chain.Key
+	kept    chain.Key // Its operator keeps this as the seat's key. A replica may have admitted one that has been replaced.
+	process *api.ValidatorStatus
 }
 
 func (v *Validator) look() outlook {
 	news, _ := v.seat.News()
 	held, _ := v.held.Get()
-	playing, _ := v.seat.Keys()
-	return outlook{news, held, time.Now(), v.options.Seat.Seat(), playing, v.describeProcess()}
+	return outlook{news, held, time.Now(), v.options.Seat.Seat(), v.seat.Keys().Own, v.describeProcess()}
 }
 
 // fresh allows for three heads to be lost, and on a chain with quick blocks for a busy machine too.
@@ -56,11 +56,11 @@ func (o outlook) seatless() bool { return !o.fresh(o.NewestAt) && o.Refusal != n
 func (o outlook) whySeatless() error {
 	switch {
 	case errors.Is(o.Refusal, seatwire.Unproved):
-		return fmt.Errorf("%w If this key should play, have its owner run kestrel playing-key %s", o.Refusal, o.playing)
-	case o.owner == o.playing:
+		return fmt.Errorf("%w If its owner has named another key, give this validator that one as "+NextKeyFile+". If this key should play, and has not been copied, have its owner run kestrel playing-key %s", o.Refusal, o.kept)
+	case o.owner == o.kept:
 		return errors.New("its owner has no seat; check the setting owner, or take one with kestrel bond")
 	}
-	return fmt.Errorf("its owner has no seat; check the setting owner, or take one with kestrel bond, and then run kestrel playing-key %s", o.playing)
+	return fmt.Errorf("its owner has no seat; check the setting owner, or take one with kestrel bond, and then run kestrel playing-key %s", o.kept)
 }
 
 // readiness returns nil if the validator would answer whatever is due.
@@ -255,7 +255,8 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 }
 
 func (v *Validator) describeProcess() *api.ValidatorStatus {
-	playing, next := v.seat.Keys()
+	keys := v.seat.Keys()
+	playing, next := keys.Playing, keys.Next
 	sound, all := v.seat.Paths()
 	s := &api.ValidatorStatus{Process: v.process, PlayingKey: playing.String(), Paths: uint32(sound), Replicas: uint32(all)}
 	if next != (chain.Key{}) {

@@ -8,46 +8,67 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// keyring holds the playing keys of a client. Any of them may be the seat's: the owner
-// may name the next one at any time, and a restore may bring back the first.
+// mostAdmitted bounds the keys that are kept only because a replica once admitted them.
+const mostAdmitted = 4
+
+// keyring holds the playing keys of a client. Any of them may be the seat's: the owner may name the next one at any time, and a restore may bring back
+// an earlier one. A replica that has lost its disk admits the genesis's key until it has caught up, so an admission only changes their order.
 type keyring struct {
-	first    ed25519.PrivateKey // The client was made with this.
-	admitted ed25519.PrivateKey // A replica has last admitted this. It is the first until one has.
-	next     ed25519.PrivateKey // It may be nil.
+	first    ed25519.PrivateKey   // The client was made with this.
+	own      ed25519.PrivateKey   // The operator now keeps this as the seat's key.
+	next     ed25519.PrivateKey   // The owner is to name this one, or else it is own.
+	admitted []ed25519.PrivateKey // Replicas have admitted these, the latest first. It begins with first.
 }
 
-// all lists each key once, the likeliest first.
-func (k keyring) all() (secrets []ed25519.PrivateKey) {
-	for _, secret := range []ed25519.PrivateKey{k.admitted, k.next, k.first} {
-		if secret != nil && !slices.ContainsFunc(secrets, func(s ed25519.PrivateKey) bool { return s.Equal(secret) }) {
+func newKeyring(first ed25519.PrivateKey) keyring {
+	return keyring{first: first, own: first, next: first, admitted: []ed25519.PrivateKey{first}}
+}
+
+func distinct(all ...ed25519.PrivateKey) (secrets []ed25519.PrivateKey) {
+	for _, secret := range all {
+		if !slices.ContainsFunc(secrets, func(s ed25519.PrivateKey) bool { return s.Equal(secret) }) {
 			secrets = append(secrets, secret)
 		}
 	}
 	return secrets
 }
 
-// HoldNext gives the client the key that the owner will name next, or with nil takes that away.
-// Each replica is called with it from the moment that it names that key.
-func (c *Client) HoldNext(secret ed25519.PrivateKey) {
+// all lists each key once, the likeliest first.
+func (k keyring) all() []ed25519.PrivateKey {
+	return distinct(slices.Concat([]ed25519.PrivateKey{k.admitted[0], k.next, k.own}, k.admitted, []ed25519.PrivateKey{k.first})...)
+}
+
+// Hold gives the client the key that its operator keeps as the seat's, and the one that the owner will name next, which may be the same.
+// Each replica is called with either from the moment that it names that key.
+func (c *Client) Hold(own, next ed25519.PrivateKey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !secret.Equal(c.keys.next) {
-		c.keys.next = secret
-		c.caller.Hold(c.keys.all()...)
-		if b, _ := c.backing.Get(); b.Vote.Valid() && secret != nil && !secret.Equal(c.keys.admitted) {
-			c.backing.Set(b) // It is sent again, with that key's signature too.
-		}
+	if own.Equal(c.keys.own) && next.Equal(c.keys.next) {
+		return
+	}
+	c.keys.own, c.keys.next = own, next
+	c.caller.Hold(c.keys.all()...)
+	if b, _ := c.backing.Get(); b.Vote.Valid() && !next.Equal(c.keys.admitted[0]) {
+		c.backing.Set(b) // It is sent again, with that key's signature too.
 	}
 }
 
-// Keys returns the key that a replica has last admitted, or else the client's first. Next is zero unless it has been given another.
-func (c *Client) Keys() (playing, next chain.Key) {
+// Keys are the public halves of those that a client holds.
+type Keys struct {
+	Playing chain.Key // A replica has last admitted this, or else it is the client's first.
+	Own     chain.Key // Its operator keeps this as the seat's.
+	Next    chain.Key // It is zero if that would be Playing.
+}
+
+// Keys says which it holds.
+func (c *Client) Keys() Keys {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.keys.next != nil && !c.keys.next.Equal(c.keys.admitted) {
-		next = chain.KeyOf(c.keys.next)
+	keys := Keys{Playing: chain.KeyOf(c.keys.admitted[0]), Own: chain.KeyOf(c.keys.own)}
+	if next := chain.KeyOf(c.keys.next); next != keys.Playing {
+		keys.Next = next
 	}
-	return chain.KeyOf(c.keys.admitted), next
+	return keys
 }
 
 // noteAdmitted follows a call that has succeeded, with the lock held. It returns the key's secret, or nil if that has been taken away since.
@@ -58,7 +79,8 @@ func (c *Client) noteAdmitted(playing chain.Key) ed25519.PrivateKey {
 		}
 		if i > 0 {
 			c.log.Info("the seat has another playing key, which this validator holds and now plays with", "key", playing)
-			c.keys.admitted = secret
+			admitted := distinct(slices.Concat([]ed25519.PrivateKey{secret}, c.keys.admitted)...)
+			c.keys.admitted = admitted[:min(len(admitted), mostAdmitted)]
 			c.caller.Hold(c.keys.all()...)
 		}
 		return secret
@@ -69,7 +91,7 @@ func (c *Client) noteAdmitted(playing chain.Key) ed25519.PrivateKey {
 // backingFor returns the backing as a link must send it, which is signed with the key that its replica admitted. It is called with the lock held.
 func (c *Client) backingFor(l *link) (seatwire.Backing, <-chan struct{}) {
 	b, changed := c.backing.Get()
-	if next := c.keys.next; b.Vote.Valid() && next != nil && !next.Equal(l.secret) {
+	if next := c.keys.next; b.Vote.Valid() && l.secret != nil && !next.Equal(l.secret) {
 		b.NextKeyVote = seatwire.NextKeyVote{Key: chain.KeyOf(next), Signature: b.Vote.Sign(c.config.Chain, next)}
 	}
 	if l.secret == nil || l.secret.Equal(c.keys.first) {

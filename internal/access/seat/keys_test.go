@@ -1,0 +1,31 @@
+package seat
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"log/slog"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// A replica that has lost its disk admits the genesis's key, however often that has been replaced (bug 5071).
+func TestAnAdmissionOfAnOldKeyTakesNoOtherAway(t *testing.T) {
+	key := func(n byte) ed25519.PrivateKey {
+		return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, ed25519.SeedSize))
+	}
+	first, second, third := key(1), key(2), key(3)
+	for name, own := range map[string]ed25519.PrivateKey{"moved into place": second, "only ever the next key": first} {
+		c := New(Config{Secret: first, Log: slog.New(slog.DiscardHandler)})
+		c.Hold(first, second)
+		c.noteAdmitted(chain.KeyOf(second))
+		c.Hold(own, third)
+		c.noteAdmitted(chain.KeyOf(first))
+		if keys := c.Keys(); keys.Own != chain.KeyOf(own) || keys.Next != chain.KeyOf(third) {
+			t.Errorf("%s: it names the keys %+v", name, keys)
+		}
+		if !second.Equal(c.noteAdmitted(chain.KeyOf(second))) {
+			t.Errorf("%s: it has dropped the key that is in force", name)
+		}
+	}
+}
