@@ -359,7 +359,9 @@ type Seat struct {
 	// With more owed_blocks than this, it could be passed over while within its budgets.
 	SafeOwedBlocks uint64 `protobuf:"varint,51,opt,name=safe_owed_blocks,json=safeOwedBlocks,proto3" json:"safe_owed_blocks,omitempty"`
 	// With vote_ticks, the ticks for which its bucket has been empty. At lapse_ticks it loses its seat, awaited or not.
-	AbsentTicks   uint64 `protobuf:"varint,52,opt,name=absent_ticks,json=absentTicks,proto3" json:"absent_ticks,omitempty"`
+	AbsentTicks uint64 `protobuf:"varint,52,opt,name=absent_ticks,json=absentTicks,proto3" json:"absent_ticks,omitempty"`
+	// Only in Seats: how many of its validators are connected to the replica that answers. On a quiet chain nothing else shows that they run.
+	Validators    *uint32 `protobuf:"varint,53,opt,name=validators,proto3,oneof" json:"validators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +525,13 @@ func (x *Seat) GetSafeOwedBlocks() uint64 {
 func (x *Seat) GetAbsentTicks() uint64 {
 	if x != nil {
 		return x.AbsentTicks
+	}
+	return 0
+}
+
+func (x *Seat) GetValidators() uint32 {
+	if x != nil && x.Validators != nil {
+		return *x.Validators
 	}
 	return 0
 }
@@ -1092,7 +1101,7 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\x12.\n" +
 	"\x05asset\x18d \x01(\v2\x18.kestrel.v1.DenominationR\x05asset\x12\x14\n" +
 	"\x05units\x18e \x01(\x04R\x05units\x12%\n" +
-	"\x0eexposure_units\x18f \x01(\x04R\rexposureUnits\"\xb3\x04\n" +
+	"\x0eexposure_units\x18f \x01(\x04R\rexposureUnits\"\xe7\x04\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -1118,7 +1127,11 @@ const file_ledger_accounts_proto_rawDesc = "" +
 	"\vowed_blocks\x182 \x01(\x04R\n" +
 	"owedBlocks\x12(\n" +
 	"\x10safe_owed_blocks\x183 \x01(\x04R\x0esafeOwedBlocks\x12!\n" +
-	"\fabsent_ticks\x184 \x01(\x04R\vabsentTicks\"F\n" +
+	"\fabsent_ticks\x184 \x01(\x04R\vabsentTicks\x12#\n" +
+	"\n" +
+	"validators\x185 \x01(\rH\x00R\n" +
+	"validators\x88\x01\x01B\r\n" +
+	"\v_validators\"F\n" +
 	"\x12ApplicationRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x18\n" +
 	"\x06number\x18\x02 \x01(\rH\x00R\x06numberB\x04\n" +
@@ -1210,6 +1223,7 @@ func file_ledger_accounts_proto_init() {
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
+	file_ledger_accounts_proto_msgTypes[3].OneofWrappers = []any{}
 	file_ledger_accounts_proto_msgTypes[4].OneofWrappers = []any{
 		(*ApplicationRequest_Id)(nil),
 		(*ApplicationRequest_Number)(nil),

@@ -18,6 +18,10 @@ type safeToStopCmd struct {
 	Node     string   `arg:"" help:"A replica's number, as in the name of the directory that kestrel init wrote for it, or the address of a validator's status."`
 	Replicas []string `required:"" placeholder:"ADDR" help:"The public ports of all the replicas."`
 
+	// Chain keeps the replicas of another chain from giving the answer. It is empty by default because each chain has its own id.
+	// Set it if you run more than one. See journal/bugs/bug-5070-safe-to-stop-asked-another-chain.md.
+	Chain chain.ID `placeholder:"ID" help:"The chain's id. Without it, that of the replicas."`
+
 	// Despite lets upkeep go on while another replica is lost or down. The gain was not measured. It is empty by default because a
 	// rolling restart would otherwise stop the next replica before the last was back, and run with no margin. Name a replica only if
 	// you will do without it. See journal/safe-to-stop.md.
@@ -49,7 +53,7 @@ func (c *safeToStopCmd) Run(ctx context.Context) error {
 	case notNumber != nil && len(c.Despite) > 0, notNumber == nil && (c.Twin != "" || c.Successor != nil):
 		return errors.New("--despite is for a replica, and --twin and --successor are for a validator")
 	}
-	ledger, trust, err := c.dial(c.Replicas)
+	ledger, trust, err := c.dial(c.Replicas, client.WithChain(c.Chain))
 	if err != nil {
 		return err
 	}

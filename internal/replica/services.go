@@ -16,7 +16,7 @@ func (r *Replica) openReadSide() {
 	r.references = &references.Index{Applied: r.applied, Constants: r.constants, Replicas: r.replicas, Patience: r.reads.CallTimeout()}
 	r.queries = &query.Service{
 		Chain: r.chain, Name: r.name, Trial: r.trial, Constants: r.constants, BlockTime: r.blockTime,
-		Applied: r.applied, Reads: r.reads, References: r.references, Endorsers: r.seats.Endorsers, Stall: r.stalled, DisksFull: r.room.RefusingWithdrawals,
+		Applied: r.applied, Reads: r.reads, References: r.references, Endorsers: r.seats.Endorsers, Validators: r.seats.Validators, Stall: r.stalled, DisksFull: r.room.RefusingWithdrawals,
 		Rationed:   r.room.Rationing,
 		Witnessing: r.witnesses.Status,
 		Solvency:   &solvency.Auditor{Applied: r.applied, ReadPart: r.supply.ReadPart, Log: r.log},

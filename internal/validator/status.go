@@ -22,14 +22,14 @@ type outlook struct {
 	holdings
 	now     time.Time
 	owner   chain.Key
-	kept    chain.Key // Its operator keeps this as the seat's key. A replica may have admitted one that has been replaced.
+	keys    seat.Keys
 	process *api.ValidatorStatus
 }
 
 func (v *Validator) look() outlook {
 	news, _ := v.seat.News()
 	held, _ := v.held.Get()
-	return outlook{news, held, time.Now(), v.options.Seat.Seat(), v.seat.Keys().Own, v.describeProcess()}
+	return outlook{news, held, time.Now(), v.options.Seat.Seat(), v.seat.Keys(), v.describeProcess()}
 }
 
 // fresh allows for three heads to be lost, and on a chain with quick blocks for a busy machine too.
@@ -56,11 +56,11 @@ func (o outlook) seatless() bool { return !o.fresh(o.NewestAt) && o.Refusal != n
 func (o outlook) whySeatless() error {
 	switch {
 	case errors.Is(o.Refusal, seatwire.Unproved):
-		return fmt.Errorf("%w If its owner has named another key, give this validator that one as "+NextKeyFile+". If this key should play, and has not been copied, have its owner run kestrel playing-key %s", o.Refusal, o.kept)
-	case o.owner == o.kept:
+		return fmt.Errorf("%w If its owner has named another key, give this validator that one as "+NextKeyFile+". If this key should play, and has not been copied, have its owner run kestrel playing-key %s", o.Refusal, o.keys.Own)
+	case o.owner == o.keys.Own:
 		return errors.New("its owner has no seat; check the setting owner, or take one with kestrel bond")
 	}
-	return fmt.Errorf("its owner has no seat; check the setting owner, or take one with kestrel bond, and then run kestrel playing-key %s", o.kept)
+	return fmt.Errorf("its owner has no seat; check the setting owner, or take one with kestrel bond, and then run kestrel playing-key %s", o.keys.Own)
 }
 
 // readiness returns nil if the validator would answer whatever is due.
@@ -75,6 +75,8 @@ func (o outlook) readiness() error {
 		return fmt.Errorf("waiting for the ledger: %w", o.Trouble)
 	case !o.fresh(o.NewestAt):
 		return errors.New("waiting for the ledger")
+	case !o.keys.Filed:
+		return fmt.Errorf("it plays with %s, which is in neither of its key files; if a restore has brought that key back, have its owner replace it again", o.keys.Playing)
 	case o.tooOld != nil && a.NextTerms == chain.Hash{}:
 		return o.tooOld
 	case o.states[a.recorded] == nil:

@@ -58,6 +58,7 @@ type Keys struct {
 	Playing chain.Key // A replica has last admitted this, or else it is the client's first.
 	Own     chain.Key // Its operator keeps this as the seat's.
 	Next    chain.Key // It is zero if that would be Playing.
+	Filed   bool      // Playing is the operator's own key or the next one, and not one that has been replaced.
 }
 
 // Keys says which it holds.
@@ -68,6 +69,7 @@ func (c *Client) Keys() Keys {
 	if next := chain.KeyOf(c.keys.next); next != keys.Playing {
 		keys.Next = next
 	}
+	keys.Filed = keys.Playing == keys.Own || keys.Next == chain.Key{}
 	return keys
 }
 

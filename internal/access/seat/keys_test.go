@@ -21,7 +21,7 @@ func TestAnAdmissionOfAnOldKeyTakesNoOtherAway(t *testing.T) {
 		c.noteAdmitted(chain.KeyOf(second))
 		c.Hold(own, third)
 		c.noteAdmitted(chain.KeyOf(first))
-		if keys := c.Keys(); keys.Own != chain.KeyOf(own) || keys.Next != chain.KeyOf(third) {
+		if keys := c.Keys(); keys.Own != chain.KeyOf(own) || keys.Next != chain.KeyOf(third) || keys.Filed != own.Equal(first) {
 			t.Errorf("%s: it names the keys %+v", name, keys)
 		}
 		if !second.Equal(c.noteAdmitted(chain.KeyOf(second))) {

@@ -47,6 +47,8 @@ type Service struct {
 	Stall     func() error
 	DisksFull func() bool // See forecast.Observed.
 	Rationed  func() bool // It reports whether the disks are so short that users are rationed.
+	// Validators counts, by owner, those that are connected to this replica.
+	Validators func() map[chain.Key]int
 	// Witnessing describes the witnesses of a ledger whose lock is held.
 	Witnessing func(*ledger.Ledger) *api.Witnessing
 
@@ -122,8 +124,11 @@ func (q *Service) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsRes
 	answer := new(api.SeatsResponse)
 	return answer, q.Reads.Read(ctx, func(l *ledger.Ledger) {
 		answer.Height, answer.ConfirmedEpoch = l.Height(), l.ConfirmedEpoch()
+		connected := q.Validators()
 		for _, seat := range l.Seats() {
-			answer.Seats = append(answer.Seats, describeSeat(l, seat))
+			described := describeSeat(l, seat)
+			described.Validators = new(uint32(connected[seat.Key]))
+			answer.Seats = append(answer.Seats, described)
 		}
 	})
 }

@@ -36,7 +36,11 @@ func AdviseValidator(ctx context.Context, ledger *client.Client, stop ValidatorS
 	const patience = 5 * time.Second
 	asking, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
-	seats, err := ledger.Seats(asking)
+	var seats *api.SeatsResponse
+	_, err := ledger.Status(asking) // The client then names the chain in each call, so a validator of another does not answer.
+	if err == nil {
+		seats, err = ledger.Seats(asking)
+	}
 	if err != nil {
 		return ValidatorAdvice{Why: fmt.Sprintf("the ledger does not answer: %v", err)}, ctx.Err()
 	}
@@ -60,7 +64,7 @@ func judgeValidator(seats *api.SeatsResponse, own answer, twin *answer, successo
 	if own.err != nil {
 		return ValidatorAdvice{Why: fmt.Sprintf("it does not answer, so its seat is not known: %v", own.err)}
 	}
-	if own.Key == "" {
+	if own.Validator == nil { // A provider has a key too.
 		return ValidatorAdvice{Why: "it is not a validator"}
 	}
 	seat := seatOf(seats, own.Key)
@@ -96,15 +100,19 @@ func afterLeaving(seats *api.SeatsResponse, successor string) ValidatorAdvice {
 		return ValidatorAdvice{true, "its owner has no seat"}
 	case next == nil:
 		return ValidatorAdvice{Why: "its successor has no seat"}
-	case next.Resigned:
+	case next.Resigned || next.Stake == 0:
 		return ValidatorAdvice{Why: "its successor is leaving too"}
+	case next.Validators == nil:
+		return ValidatorAdvice{Why: "the replica that answers does not say whether its successor runs; upgrade the replicas first"}
+	case next.GetValidators() == 0:
+		return ValidatorAdvice{Why: "no validator of its successor is connected to the replica that answers"}
 	case next.Awaited && next.VotedEpoch < seats.ConfirmedEpoch:
 		return ValidatorAdvice{Why: fmt.Sprintf("its successor has yet to vote for epoch %d, the newest confirmed one", seats.ConfirmedEpoch)}
 	case next.Awaited && next.OwedBlocks > next.SafeOwedBlocks:
 		return ValidatorAdvice{Why: fmt.Sprintf("its successor has owed a vote for %d blocks, which leaves it less than its budgets", next.OwedBlocks)}
 	case next.Awaited:
 		return ValidatorAdvice{true, "its seat is vacated, and its successor has voted for the newest confirmed epoch"}
-	// The successor has been passed over, or else the chain has no votes, or the replica is of a release that does not say.
+	// The successor has been passed over, or else the chain has no votes.
 	case next.Joining || next.SilentTicks > 0: // A dispute refills the bucket of a seat that is down.
 		return ValidatorAdvice{Why: "its successor does not vote on time"}
 	case next.SpentTokens > 0:
@@ -120,7 +128,7 @@ func (twin answer) unfit(own answer, seat *api.Seat, height uint64) string {
 	case twin.err != nil:
 		return fmt.Sprintf("its twin does not answer: %v", twin.err)
 	case v == nil:
-		return "its twin does not say how many replicas it reaches; it is not a validator, or must be upgraded first"
+		return "its twin is not a validator"
 	case v.Process == own.GetValidator().GetProcess():
 		return "--twin leads to the same validator"
 	case twin.Key != own.Key:

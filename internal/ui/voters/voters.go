@@ -18,12 +18,13 @@ const (
 	Late      Standing = "late"      // Withdrawals wait for it, beyond its grace.
 	Slow      Standing = "slow"      // Withdrawals wait for it, within its grace.
 	NoVeto    Standing = "no veto"   // It is new, or a game has passed it over, so nobody waits for it.
+	Unheard   Standing = "unheard"   // It owes no vote, but no validator of its is connected.
 	Refilling Standing = "refilling" // It votes on time, but its bucket does not cover its budgets.
 	OnTime    Standing = "on time"
 )
 
 // worstFirst puts first those that cost users time.
-var worstFirst = []Standing{Late, Slow, NoVeto, Refilling, OnTime}
+var worstFirst = []Standing{Late, Slow, Unheard, NoVeto, Refilling, OnTime}
 
 // usualTicks is how long an honest vote may take.
 const usualTicks = 2
@@ -64,6 +65,8 @@ func describe(s *api.Seat) Voter {
 		}
 	case s.OwedTicks > usualTicks:
 		v.Standing, v.Why = Slow, fmt.Sprintf("Withdrawals wait for it. It has owed a vote for %s. ", phrase.Count(s.OwedTicks, "tick"))
+	case s.Validators != nil && s.GetValidators() == 0:
+		v.Standing, v.Why = Unheard, "No validator of its is connected to the replica that answered. "
 	case s.Tokens < s.SafeTokens:
 		v.Standing, v.Why = Refilling, fmt.Sprintf("It needs %s to cover its budgets. ", phrase.Count(s.SafeTokens, "token"))
 	}

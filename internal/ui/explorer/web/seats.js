@@ -2,7 +2,7 @@
 
 import { card, count, findLink, h, lead, meter, number, tag } from './dom.js';
 
-const TONES = { 'late': 'bad', 'slow': 'warn', 'no veto': 'plain', 'refilling': 'live', 'on time': 'good' };
+const TONES = { 'late': 'bad', 'slow': 'warn', 'unheard': 'warn', 'no veto': 'plain', 'refilling': 'live', 'on time': 'good' };
 
 export const seatRows = voters => h('ul.rows.seats', voters.map(({ owner, standing, why, tokens, full_tokens: full }) =>
   h('li.row', findLink(owner), meter(TONES[standing], tokens, full, 'Its bucket'), tag(TONES[standing], standing),
