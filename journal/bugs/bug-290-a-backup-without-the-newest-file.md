@@ -19,3 +19,11 @@ while it wrote a block. Both pass after the source's next block.
 **What it cannot do.** A file that is replaced by an earlier copy of itself is, in every byte, that of a replica which stopped earlier. Only the time of the last block, which each run prints, shows that.
 
 **The attack on the fix.** It was only read, for false alarms from a replica that has pruned, has been refilled, or stands at the end of a file. None was found beyond those under its cost.
+
+## A file that is an earlier copy of itself
+
+A model's test showed it on today's archive: with the newest file and the snapshots of 100 blocks before, a stopped replica was backed up with no error. The record of runs has since come, and shows how long the chain was.
+A run now fails if that record goes beyond its last block. `TestABackupSaysSoIfAFileOfBlocksIsAnEarlierCopyOfItself` failed before. It costs the reading of one small file.
+
+**It is still open** for a copy that is under 64 blocks old, since the record is written only so often, and if the record is put back too. `TestABackupSaysSoIfAFileOfBlocksIsACopyFromMomentsBefore` is marked.
+A running replica finds and mends such a file by itself.

@@ -13,3 +13,4 @@ That and `TestDamageToABlockThatWasPrunedAndFetchedAgainIsNotTakenForPruning` fa
 **What it cost.** The replica counts as a lost disk until the operator gives it the file, or gives the block up as the runbook says. Until then `safe-to-stop` refuses the others.
 
 **What is left.** If the index is lost together with the whole file, nothing shows that the blocks were ever held. They are then forgone, as after a long absence. That is also how an operator gives a block up.
+[The second fix of bug 460](bug-460-a-cut-file-passed-for-pruning.md#the-second-fix-report-the-gap-and-do-not-explain-it) ended that: such blocks are a reported gap, and are never called pruned.

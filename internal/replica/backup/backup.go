@@ -189,6 +189,9 @@ func (c Config) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis,
 			config: c, genesis: g, source: archiveIn(disk, c.DataDir, g.ID()), held: archiveIn(disk, c.To, g.ID()), draft: archiveIn(disk, dir, g.ID()),
 			states: statesIn(datadir.States), oldStates: statesIn(datadir.Floor),
 		}
+		if consensus.LogIsUsed(disk, filepath.Join(c.DataDir, datadir.Log)) { // Another backup's record may be ahead of its blocks.
+			d.reached = lineage.Reached(disk, filepath.Join(c.DataDir, datadir.Archive))
+		}
 		// The replica may start while it is being read.
 		err := c.checkJoined(disk)
 		if err == nil {

@@ -36,7 +36,7 @@ type backupDraft struct {
 	// no lower than the backup's snapshots, whose blocks' hashes are in heads.
 	offered, kept archive.Range
 	heads         map[uint64]chain.Hash
-	// reached is the height of the replica's newer snapshot, which shows that its chain was once that long.
+	// The replica's chain was once as long as reached, by its newer snapshot or by its record of runs.
 	reached uint64
 
 	report  Report
@@ -103,7 +103,7 @@ func (d *backupDraft) survey() ([]archive.Positioned, error) {
 		d.kept.Last = max(d.kept.Last, snapshot.Height)
 	}
 	if len(theirs) > 0 {
-		d.reached = theirs[0].Height
+		d.reached = max(d.reached, theirs[0].Height)
 	}
 	return slices.Concat(own, theirs), errors.Join(err1, err2, err3, err4)
 }

@@ -194,6 +194,12 @@ func BackUp(disk vfs.FS, backup, replica, draft string) error {
 	return storage.Write(disk, disk.PathJoin(draft, fileName), encode(l))
 }
 
+// Reached is a block that the archive in a directory has held, by its record. It is 0 if there is no good record.
+func Reached(disk vfs.FS, dir string) uint64 {
+	data, _ := storage.Read(disk, disk.PathJoin(dir, fileName))
+	return max(last(decode(data)).Last, 1) - 1 // The ledger may have been a block ahead of the archive.
+}
+
 func encode(l api.Lineage) []byte {
 	data, _ := binary.Append(nil, binary.LittleEndian, l) // Only a type with no fixed size fails.
 	return data
