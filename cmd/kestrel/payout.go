@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
@@ -16,8 +17,9 @@ type payoutCmd struct {
 	File string `arg:"" type:"path" help:"A CSV file with the columns reference, to and amount, in dollars or in --asset, and perhaps tag and currency."`
 	Out  string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"Where to write each row's result, or - for the standard output. By default, rows.results.csv for rows.csv."`
 
-	IgnoreColumn []string `env:"-" placeholder:"NAME" help:"A column that has no bearing on the payments, by its name, or its number if it has none."`
-	IgnoreTitle  []string `env:"-" sep:"none" placeholder:"TEXT" help:"A title above the header, or a total's label, that does not put the amounts in another asset than this run pays."`
+	IgnoreColumn []string    `env:"-" placeholder:"NAME" help:"A column that has no bearing on the payments, by its name, or its number if it has none."`
+	IgnoreTitle  []string    `env:"-" sep:"none" placeholder:"TEXT" help:"A title above the header, or a total's label, that does not put the amounts in another asset than this run pays."`
+	IgnoreKey    []chain.Key `env:"-" placeholder:"ADDRESS" help:"Another key of yours, whose payments are not these rows, though they have the same references, recipients and amounts."`
 
 	// Wait, Yes and Force are off by default for the same reasons as a single withdrawal's. See journal/payouts.md.
 	Wait  bool `help:"Wait until each row is paid or rejected."`
@@ -48,7 +50,7 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was sent, since %s cannot be read:\n%w", c.File, err)
 	}
-	w.MaxAccountFee = &c.MaxAccountFee
+	w.MaxAccountFee, w.PayersDir, w.IgnoredKeys = &c.MaxAccountFee, storage.UsersState("payers"), c.IgnoreKey
 	if c.Out == "" {
 		c.Out = strings.TrimSuffix(c.File, filepath.Ext(c.File)) + ".results.csv"
 	}

@@ -42,7 +42,9 @@ func TestAFileThatOneKeyHasPaidIsNotPaidByAnother(t *testing.T) { // bug 3015
 		term.run("cmp whole rows.results.csv")
 	}
 	term.holds(shop, 3)
-	term.run("rm rows.results.csv; kestrel payout rows.csv --wait")
+	term.exits(3, "rm rows.results.csv; kestrel payout rows.csv --wait", "sent nothing", "--ignore-key")
+	term.holds(shop, 3)
+	term.run("kestrel payout rows.csv --wait --ignore-key $(kestrel key show treasury.key)")
 	term.holds(shop, 5)
 }
 

@@ -10,4 +10,4 @@
 
 **Tests.** `TestRowsThatWereFoundBeforeALinkWasLostAreNotPaidAgain`, `TestWhatEarlierReleasesStoredStillGuards` and `TestPayoutsAgainstAModelOfWhatWasPaid`, in internal/ui/wallet.
 
-**Cost.** A new format of the record, which earlier releases do not read. A try takes about 90 bytes, and took 16.
+**Cost.** A new format of the record, which earlier releases do not read. A try takes about 140 bytes, and took 16.

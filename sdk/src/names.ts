@@ -16,12 +16,16 @@ const PLAIN = /^(?! )[ \p{L}\p{M}\p{N}\p{P}\p{S}]+(?<! )$/u;
 const UNSEEN = /[\p{Default_Ignorable_Code_Point}\u2800\ufffc\ufffd]/u;
 /** Go's normaliser may break up such a run, where JavaScript's does not. */
 const PILE_OF_MARKS = /[\p{M}\u1160-\u11ff]{21}/u;
+/** Neighbouring letters of two alphabets that share the shapes of many. */
+const MIXED_WORD =
+  /\p{sc=Latin}\p{M}*[\p{sc=Cyrillic}\p{sc=Greek}]|\p{sc=Cyrillic}\p{M}*[\p{sc=Latin}\p{sc=Greek}]|\p{sc=Greek}\p{M}*[\p{sc=Latin}\p{sc=Cyrillic}]/u;
 
 /**
  * Says whether a new payment may have a name. Two such names never differ only by a character that nobody sees, and every client
  * composes them alike. Any other name is still looked up, since an earlier release may have paid under it.
  */
-export const isPlainName = (name: string) => PLAIN.test(name) && !UNSEEN.test(name) && !PILE_OF_MARKS.test(name.normalize('NFKD'));
+export const isPlainName = (name: string) =>
+  PLAIN.test(name) && !UNSEEN.test(name) && !MIXED_WORD.test(name.normalize('NFC')) && !PILE_OF_MARKS.test(name.normalize('NFKD'));
 
 /** Lists a reference and those of its replacements. */
 export function triesOf(sender: string, first: string): string[] {

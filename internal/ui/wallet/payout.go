@@ -54,6 +54,7 @@ type RowResult struct {
 	payment       string      // from hashOfPayment
 	stored        stored      // what the record has
 	reported      reportLines // the report's lines that have an id, its reference and its recipient
+	lookAlikes    reportLines // those that have a reference which only looks like its own
 	paidOtherwise bool        // It has been saved, but not as a payment that this key has.
 
 	// These are the same, as they were before this run asked the ledger.
@@ -146,6 +147,7 @@ func (w *Wallet) checkTags(rows []*RowResult) error {
 const runAgain = "Run the command again, here or anywhere. It pays no row twice"
 
 func (w *Wallet) payRows(ctx context.Context, rec *record, status *api.StatusResponse, all []*RowResult, untilFinal bool) error {
+	defer w.notePayer(status.ChainID())()
 	if err := w.preparePayout(ctx, rec, status, all); err != nil {
 		return sentNothing(err)
 	}
@@ -157,6 +159,9 @@ func (w *Wallet) payRows(ctx context.Context, rec *record, status *api.StatusRes
 		doubts = w.judgeRows(ctx, having(all, rowSaved))
 	} else if err := w.awaitRows(ctx, having(all, rowSaved)); err != nil {
 		return fmt.Errorf("waiting for the payouts: %w\n%s", err, runAgain)
+	}
+	if errors.Is(doubts, client.ErrRestored) {
+		return doubts
 	}
 	return cmp.Or(problemsOf(all), doubts)
 }
@@ -200,6 +205,9 @@ func (w *Wallet) preparePayout(ctx context.Context, rec *record, status *api.Sta
 	}
 	if err == nil {
 		err = w.heedReport(ctx, all)
+	}
+	if err == nil {
+		err = w.heedOtherKeys(ctx, status, all)
 	}
 	if err != nil {
 		for _, r := range having(all, rowUnsent) { // The ledger lacks these, but may have forgotten them.
@@ -246,7 +254,7 @@ func (w *Wallet) preparePayout(ctx context.Context, rec *record, status *api.Sta
 	if err := w.addToRecord(ctx, rec, status, due, true); err != nil {
 		return errUnusable(err)
 	}
-	return nil
+	return cmp.Or(w.heedOtherKeys(ctx, status, due), problemsOf(due))
 }
 
 // accountsOpenedBy counts all the accounts that some rows would open, and the most that one recipient needs.

@@ -76,6 +76,13 @@ func (r *RowResult) orderedEarlier(id string) {
 // one key and one chain, so the ledger would pay them again. Only a payment of this key that a restore has lost is due.
 func (w *Wallet) heedReport(ctx context.Context, rows []*RowResult) error {
 	for _, r := range having(rows, rowUnsent) {
+		for _, line := range r.lookAlikes {
+			if line.Result != rowRejected {
+				r.Result = rowForgotten
+				r.Why = fmt.Sprintf("the earlier results say that %+q was saved, as %s, and its reference %+q only looks like that; "+
+					"write it as it was, or if it is another payment, give it one that looks different", line.cells[columnReference], line.ID, r.Reference)
+			}
+		}
 		for _, line := range r.reportedBefore {
 			if line.Result == rowRejected || slices.Contains(r.stored.ids, line.ID) {
 				continue

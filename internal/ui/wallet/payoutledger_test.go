@@ -184,6 +184,7 @@ func (l linkedLedger) RoundTrip(r *http.Request) (*http.Response, error) {
 type payoutRun struct {
 	key            int
 	orders, report string
+	payers         string // It is empty for a user who has no home.
 	rows           []sheet.Row
 }
 
@@ -197,7 +198,7 @@ func rowsNamed(names ...string) (rows []sheet.Row) {
 func (run payoutRun) wallet(l *payingLedger, link fakeLink) *Wallet {
 	ledger, _ := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: linkedLedger{l, link}})) // It has an address.
 	return &Wallet{
-		Ledger: ledger, Signer: numberedKey(run.key), OrdersDir: run.orders, ChainID: fakeChain, Timeout: time.Minute,
+		Ledger: ledger, Signer: numberedKey(run.key), OrdersDir: run.orders, PayersDir: run.payers, ChainID: fakeChain, Timeout: time.Minute,
 		Out: io.Discard, Notes: io.Discard, JSON: true,
 	}
 }

@@ -21,11 +21,11 @@ import (
 // Two keys, with two machines each, run files that share rows and reports. Runs lose their links, are interrupted, are killed, and
 // are held while others go on. The ledger is restored, and forgets. The model knows what was paid, and who has been told of it:
 //
-//   - No run pays a row again whose payment its machine has sent or printed, or its report has ever shown.
+//   - No run pays a row again whose payment its machine has sent or printed, with either key, or its report has ever shown.
 //   - A report never loses the id of a payment that stands, and the record's files never change.
 //   - A run that succeeds has every row's payment in its report.
 //   - A run with no fault succeeds, unless one of its rows has a try that is forgotten, or that is another machine's.
-func TestPayoutsAgainstAModelOfWhatWasPaid(t *testing.T) { // bugs 5021, 5022 and 5023
+func TestPayoutsAgainstAModelOfWhatWasPaid(t *testing.T) { // bugs 3015, 5021, 5022 and 5023
 	seeds := uint64(200)
 	if testing.Short() {
 		seeds = 40
@@ -38,6 +38,7 @@ func TestPayoutsAgainstAModelOfWhatWasPaid(t *testing.T) { // bugs 5021, 5022 an
 				m := &payoutModel{
 					t: t, dir: dir, random: rand.New(rand.NewPCG(seed, 0)), ledger: &payingLedger{height: 10}, end: make(chan struct{}),
 					told: map[string]map[string]bool{}, sent: map[string]map[string]bool{}, tried: map[string][]modelTry{}, record: map[string]string{},
+					sentFrom: map[string]string{},
 				}
 				defer m.finish()
 				for range 40 {
@@ -60,10 +61,11 @@ type payoutModel struct {
 	names  int // The files are drawn from the newest few.
 	ages   int // It counts the times that the ledger has forgotten everything.
 
-	told   map[string]map[string]bool // the ids that each machine and each report has had
-	sent   map[string]map[string]bool // the machines that have had each reference saved
-	tried  map[string][]modelTry      // the runs that have had each name
-	record map[string]string          // what each of the record's files held
+	told     map[string]map[string]bool // the ids that each machine and each report has had
+	sent     map[string]map[string]bool // the machines that have had each reference saved
+	sentFrom map[string]string          // the home of the run that has had each id saved
+	tried    map[string][]modelTry      // the runs that have had each name
+	record   map[string]string          // what each of the record's files held
 }
 
 type modelTry struct {
@@ -119,7 +121,8 @@ func (m *payoutModel) resumeOne() {
 }
 
 func (m *payoutModel) draw() *modelRun {
-	key := m.random.IntN(3) / 2
+	key, machine := m.random.IntN(3)/2, m.random.IntN(2)
+	orders := func(key int) string { return filepath.Join(m.dir, fmt.Sprintf("key%d-machine%d", key, machine)) }
 	var names []string
 	for range 1 + m.random.IntN(3) {
 		names = append(names, fmt.Sprint("row-", m.names+m.random.IntN(4)))
@@ -127,10 +130,10 @@ func (m *payoutModel) draw() *modelRun {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	run := &modelRun{names: names, knew: map[string]bool{}, resume: make(chan struct{}), payoutRun: payoutRun{
 		key: key, rows: rowsNamed(names...),
-		orders: filepath.Join(m.dir, fmt.Sprintf("key%d-machine%d", key, m.random.IntN(2))),
+		orders: orders(key), payers: filepath.Join(m.dir, fmt.Sprint("home", machine)),
 		report: filepath.Join(m.dir, fmt.Sprintf("report%d.csv", m.random.IntN(3)/2)),
 	}}
-	for _, source := range []string{run.orders, run.report} {
+	for _, source := range []string{orders(0), orders(1), run.report} {
 		for id := range m.told[source] {
 			run.knew[id] = true
 		}
@@ -216,10 +219,11 @@ func (m *payoutModel) watch(run *modelRun, answer func()) {
 	for _, s := range m.ledger.saved[len(earlier):] {
 		row := run.rows[slices.IndexFunc(run.rows, func(row sheet.Row) bool { return s.isFor(row) })]
 		for _, e := range earlier {
-			if e.isFor(row) && run.knew[e.id] {
+			if e.isFor(row) && (run.knew[e.id] || m.sentFrom[e.id] == run.payers) {
 				m.t.Errorf("%s pays %s again, though it knew of %s", run.orders, row.Reference, e.id)
 			}
 		}
+		m.sentFrom[s.id] = run.payers
 		reference := s.entry.Reference.String()
 		if m.sent[reference] == nil {
 			m.sent[reference] = map[string]bool{}

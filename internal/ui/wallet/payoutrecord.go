@@ -7,6 +7,7 @@ package wallet
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -35,7 +36,7 @@ type outcome struct {
 	Why    string `json:"why,omitempty"`
 }
 
-// entry says that a move with some reference may have been saved from a block on. If one was, it also has that payment's outcome.
+// entry says that a move with some reference may have been saved from a block on. It may name that payment, and have its outcome.
 type entry struct {
 	Since   uint64 `json:"since"`
 	Cursor  string `json:"cursor"`
@@ -47,7 +48,8 @@ type entry struct {
 type stored struct {
 	tries []client.Try
 	ids   []string // those of every move under its reference
-	last  outcome  // the newest of the very payment that the row asks for, or zero
+	same  bool     // Some entry is of the very payment that the row asks for.
+	last  outcome  // that payment's newest, or zero
 }
 
 // record is one run's view of the record. It keeps the stored field of the run's rows up to date.
@@ -159,7 +161,7 @@ func (r *RowResult) takeEntry(e entry) {
 		r.stored.ids = append(r.stored.ids, e.ID)
 	}
 	if e.Payment == r.payment {
-		r.stored.last = e.outcome
+		r.stored.same, r.stored.last = true, cmp.Or(e.outcome, r.stored.last)
 	}
 }
 
@@ -223,8 +225,12 @@ func (r *RowResult) entry(status *api.StatusResponse, sending bool) (_ entry, is
 		e.Since, e.Payment, e.outcome = min(e.Since, o.Height), r.payment, o
 		return e, true
 	}
+	if sending && r.Result == rowUnsent {
+		e.Payment = r.payment
+		return e, true
+	}
 	dated := slices.ContainsFunc(r.stored.tries, func(t client.Try) bool { return t.Since <= r.takenAt })
-	return e, sending && r.Result == rowUnsent || r.takenAt != 0 && (!dated || r.tried != nil && r.tried.Since > r.takenAt)
+	return e, r.takenAt != 0 && (!dated || r.tried != nil && r.tried.Since > r.takenAt)
 }
 
 func (r *RowResult) outcome() outcome { return outcome{r.Result, r.ID, r.Height, r.Why} }

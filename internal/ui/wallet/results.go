@@ -70,8 +70,11 @@ type earlierReport struct {
 func readReport(file []byte, rows []*RowResult) (report earlierReport) {
 	type payee struct{ reference, to string }
 	byPayee := make(map[payee]*RowResult, len(rows))
+	byLooks := make(map[payee][]*RowResult, len(rows))
 	for _, r := range rows {
-		byPayee[payee{client.Spellings(sheet.AsText(r.Reference))[0], r.To.String()}], r.reported = r, nil
+		byPayee[payee{client.Spellings(sheet.AsText(r.Reference))[0], r.To.String()}], r.reported, r.lookAlikes = r, nil, nil
+		seen := payee{looks(sheet.AsText(r.Reference)), r.To.String()}
+		byLooks[seen] = append(byLooks[seen], r)
 	}
 	lines, unread := sheet.Reread(file, header[:], header[columnReference], header[columnTo], header[columnID])
 	report.unread = anID.FindAllString(unread, -1)
@@ -83,6 +86,11 @@ func readReport(file []byte, rows []*RowResult) (report earlierReport) {
 		}
 		if line.ID != "" {
 			report.lines = append(report.lines, line)
+			for _, r := range byLooks[payee{looks(cells[columnReference]), cells[columnTo]}] {
+				if r != line.row {
+					r.lookAlikes = append(r.lookAlikes, line)
+				}
+			}
 		}
 		r := line.row
 		if r == nil {

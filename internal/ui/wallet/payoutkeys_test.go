@@ -1,0 +1,92 @@
+package wallet
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
+
+func TestASecondKeyOfOneUserDoesNotPayAFileAgainWithoutItsResults(t *testing.T) { // bug 3015
+	for name, then := range map[string]func(s payoutScene){
+		"at once":                     func(payoutScene) {},
+		"once the ledger forgets":     func(s payoutScene) { s.ledger.pass(fakeMemory) },
+		"once the orders are deleted": func(s payoutScene) { noError(s.T, os.RemoveAll(s.run.orders)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playPayouts(t, func(s payoutScene) {
+				s.run.payers = filepath.Join(filepath.Dir(s.run.orders), "home")
+				s.pays(s.run)
+				then(s)
+				second := s.run.elsewhere().byAnotherKey()
+				s.stops(second, "--ignore-key")
+				// The same references are no sign of a payment of another sum.
+				second.rows = rowsNamed("a")
+				second.rows[0].Amount++
+				s.pays(second)
+			})
+		})
+	}
+}
+
+func TestASecondKeyPaysWhatARestoreHasLost(t *testing.T) {
+	playPayouts(t, func(s payoutScene) {
+		s.run.payers = filepath.Join(filepath.Dir(s.run.orders), "home")
+		s.pays(s.run)
+		s.ledger.restore(5)
+		if s.pays(s.run.elsewhere().byAnotherKey()); len(s.ledger.saved) != 2 {
+			t.Errorf("%d rows are paid", len(s.ledger.saved))
+		}
+	})
+}
+
+func TestASecondKeyThatSharesNothingDoesNotPayAFileAgain(t *testing.T) {
+	bug := known.Bug(t, 3015)
+	playPayouts(t, func(s payoutScene) {
+		s.pays(s.run)
+		if _, err := s.run.elsewhere().byAnotherKey().play(s.Context(), s.ledger, soundLink); err == nil {
+			bug.Errorf("%d payments were made for two rows", len(s.ledger.saved))
+		}
+	})
+}
+
+// The first of each pair is paid, and the second looks the same.
+var lookAlikes = [][2]string{
+	{"A-1041", "\u0410-1041"}, {"\u0410-1041", "A-1041"}, {"\u0391\u0392-7", "\u0410\u0412-7"}, {"inv-7", "inv\u20117"}, {"INV 7", "\uff29\uff2e\uff36  7"},
+}
+
+func TestARowThatLooksLikeAPaidOneIsNotPaid(t *testing.T) { // bug 3013
+	for _, pair := range lookAlikes {
+		playPayouts(t, func(s payoutScene) {
+			s.run.rows = rowsNamed(pair[0])
+			s.pays(s.run)
+			for _, rows := range [][]string{{pair[1]}, pair[:], {pair[1]}} {
+				s.run.rows = rowsNamed(rows...)
+				s.stops(s.run, "only looks like")
+			}
+			s.run.rows = rowsNamed(pair[0], pair[1]+"1")
+			s.pays(s.run)
+		})
+	}
+	playPayouts(t, func(s payoutScene) { // An earlier release took such a name.
+		s.pays(s.run)
+		s.write(s.run.report, strings.Replace(s.report(), ",a,", ",rent\u200e,", 1))
+		s.run.rows = rowsNamed("rent")
+		s.stops(s.run, "only looks like")
+	})
+}
+
+func TestARowThatLooksLikeAPaidOneIsNotPaidWithoutTheResults(t *testing.T) {
+	bug := known.Bug(t, 3013)
+	playPayouts(t, func(s payoutScene) {
+		s.run.rows = rowsNamed(lookAlikes[0][0])
+		s.pays(s.run)
+		again := s.run.elsewhere()
+		again.rows = rowsNamed(lookAlikes[0][1])
+		if _, err := again.play(s.Context(), s.ledger, soundLink); err == nil {
+			bug.Errorf("%d payments were made for one row", len(s.ledger.saved))
+		}
+	})
+}
