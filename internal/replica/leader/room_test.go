@@ -209,3 +209,15 @@ func TestCallsGoOnSlowlyWhileTheGuardIsFull(t *testing.T) {
 		bug.Errorf("no tip gets a call in: %v", w.rates().Limit)
 	}
 }
+
+func TestASaleGoesFirstOnlyIfItBeatsTheSlotsOfLargerMoves(t *testing.T) { // bug 5241
+	w := newWorld(t, 2048, 8<<20)
+	large := deployment(1500)
+	w.send(0, 50*chain.Units(large), large)
+	for i := range 1000 {
+		w.send(i, 3, w.sale(i, 0, user(0)))
+	}
+	if w.commit(hearing.Lane{}); !w.saved(1) {
+		t.Error("sales that tip 3 cents keep out a deployment that tips 50 for each slot")
+	}
+}

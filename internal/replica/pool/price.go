@@ -71,7 +71,7 @@ func (f *filling[T]) pricePlaces(p *rates.Rates, room int) {
 	}
 }
 
-// priceCalls sets the rate of the moves that need steps. Only those can need many slots or places at once, so only they pay for that.
+// priceCalls sets the rate of the moves that need steps. Only those can need many slots or places at once.
 func (f *filling[T]) priceCalls(p *rates.Rates) {
 	u, c := f.lane, f.ledger.Constants()
 	// One call can be alone in its block, so if the price followed only that, every caller would raise it for the next.
@@ -89,7 +89,10 @@ func (f *filling[T]) priceCalls(p *rates.Rates) {
 		}
 	}
 	if slots := f.lackOf(ledger.Slots, fuelled...); slots.found() {
-		p.Slot, p.CallUnit = max(p.Slot, 1), max(p.CallUnit, displace(ledger.Slots, slots.beyond(uint64(f.room())), f.winners(paying...)))
+		rate := displace(ledger.Slots, slots.beyond(uint64(f.room())), f.winners(paying...))
+		if p.Slot, p.CallUnit = max(p.Slot, 1), max(p.CallUnit, rate); f.room() == 0 {
+			p.Slot = max(p.Slot, rate) // Lower bids have filled the gap that it left, and the next block may have no such gap.
+		}
 	}
 	if places := f.lackOf(ledger.CommonPlaces, fuelled...); places.found() {
 		left, _ := f.ledger.RoomForCalls()

@@ -19,22 +19,25 @@ func (f *filling[T]) serveQuotedFirst(slots int) {
 		return
 	}
 	rivals := f.bestBids(slots)
-	for taken, ahead, bytesAhead := 0, 0, 0; ; {
+	for bytesAhead := 0; ; {
 		m := f.best(quotedQueue)
 		if m == nil {
 			return
 		}
-		for ahead < len(rivals) && rivals[ahead].before(m.rank) {
-			ahead, bytesAhead = ahead+1, bytesAhead+rivals[ahead].Size()
+		for ; len(rivals) > 0 && rivals[0].before(m.rank); rivals = rivals[1:] {
+			slots, bytesAhead = slots-rivals[0].width(), bytesAhead+rivals[0].Size()
 		}
-		if taken+ahead >= slots || bytesAhead+m.Size() > f.draft.BytesLeft() {
+		if m.width() > slots || bytesAhead+m.Size() > f.draft.BytesLeft() {
 			return
 		}
 		if f.try(m) {
-			taken++
+			slots -= m.width()
 		}
 	}
 }
+
+// width is the more of a move's slots and its places in the inbox.
+func (m *userMove[T]) width() int { return max(m.slots, int(m.needs.Places)) }
 
 // bestBids lists in order at least the first n of the paying moves that carry no quotes.
 func (f *filling[T]) bestBids(n int) (best []*userMove[T]) {
