@@ -191,7 +191,9 @@ class OldImages(Default, episodes.Undone):
 
     def restores(self):
         u = self.users
-        def tokens(): return next(s['tokens'] for s in u.ask('Ledger/Seats')['seats'] if s['key'] == u.owner.address)
+        def seat(): return next(s for s in u.ask('Ledger/Seats')['seats'] if s['key'] == u.owner.address)
+        def tokens(): return seat()['tokens']
+        def note_veto(imaged): self.record.event('veto', imaged=imaged, tokens=tokens(), awaited=bool(seat().get('awaited')))
         def restore():
             self.dismiss()
             for node in self.c.validators:
@@ -204,12 +206,16 @@ class OldImages(Default, episodes.Undone):
         self.pay_for(10)
         with self.fault('kill', self.c.validators[0]), self.fault('kill', self.c.validators[1]):
             self.take_receipt(self.send(u.people[2], 'pay', u.people[3].address, 1))
-            until(lambda: not tokens(), 120)
+            self.dismiss()  # Only a game passes a seat over, so one of the twelve claims the truth.
+            self.set_on(dict(members=LIARS, claims=0, tactics='claim_abandon', cores=1))
+            until(lambda: not tokens() and not seat().get('awaited'), 120)
+            self.dismiss()
+            self.vote_for_the_truth()
             self.for_blocks(10)
-            self.record.event('veto', imaged=True, tokens=tokens())
+            note_veto(imaged=True)
             kept, thefts = self.take_images(), []
         until(tokens, 30)
-        self.record.event('veto', imaged=False, tokens=tokens())
+        note_veto(imaged=False)
         self.await_witnesses()
         self.lose_blocks('images, untold', kept, restore)
         for o in u.unsettled[:]:  # The epoch of a lost withdrawal may never come, so each is looked up at once.

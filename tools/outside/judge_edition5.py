@@ -233,7 +233,7 @@ class OldImages(Default, Undone):
             self.must('P211 and its status says that it was restored, though nobody told it', firm and all(firm), e)
         first = min((report_of(e).get('epoch', math.inf) for e in self.events['played']), default=math.inf)
         self.must('P0 twelve seats had voted for the theft before the twins came back', any(sum(s['voted_epoch'] >= first for s in c['got']['seats']) == 12 for c in self.calls['Ledger/Seats']))
-        self.must('P0 the honest seat had no veto in the images, and had one when they were put back', [bool(e['tokens']) for e in self.events['veto']] == [False, True])
+        self.must('P0 the honest seat had no veto in the images, and had one when they were put back', [bool(e['tokens']) or e['awaited'] for e in self.events['veto']] == [False, True])
 
     def is_waiting(self, c):
         e, = self.events['undone']
