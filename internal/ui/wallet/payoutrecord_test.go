@@ -142,6 +142,20 @@ func TestAReportKeepsTheIDOfARowThatIsChangedOrTakenOut(t *testing.T) { // bug 5
 	})
 }
 
+func TestAReportShowsBothPaymentsOfARowThatWasForgottenAndPaidElsewhere(t *testing.T) {
+	playPayouts(t, func(s payoutScene) {
+		first := s.pays(s.run)
+		s.ledger.pass(fakeMemory)
+		second := s.pays(s.run.elsewhere()) // A machine that stored nothing cannot know.
+		s.pays(s.run)
+		for _, id := range append(first, second...) {
+			if !strings.Contains(s.report(), id) {
+				t.Errorf("the report lacks %s:\n%s", id, s.report())
+			}
+		}
+	})
+}
+
 func TestAReportWithAnIDThatCannotBeReadIsNotOverwritten(t *testing.T) { // bug 5023
 	for _, harm := range [][2]string{{"reference", "invoice"}, {",a,", `,a",`}} {
 		playPayouts(t, func(s payoutScene) {
@@ -173,6 +187,18 @@ func TestAnyKeyFinishesAReportThatARunWasKilledIn(t *testing.T) { // bug 5022
 					t.Fatalf("after a cut at %d the report is:\n%s", cut, s.report())
 				}
 			}
+		}
+	})
+}
+
+func TestALinkInPlaceOfADraftIsNotFollowed(t *testing.T) {
+	playPayouts(t, func(s payoutScene) {
+		out, err := OpenReport(s.run.report)
+		noError(s.T, err)
+		s.write(s.run.report+".key", "secret")
+		noError(s.T, os.Symlink(s.run.report+".key", out.drafts(s.run.orders)[0]))
+		if s.stops(s.run, "is no draft"); s.report() != "" {
+			t.Errorf("the report holds %q", s.report())
 		}
 	})
 }

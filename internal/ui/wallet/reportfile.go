@@ -90,10 +90,10 @@ func (w *Wallet) updateReport(ctx context.Context, f *ReportFile, change func(ea
 		return err
 	}
 	draft := drafts[0]
-	err = writeSynced(draft, text, info.Mode().Perm())
+	err = writeSynced(draft, text, os.O_EXCL, info.Mode().Perm())
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		draft = drafts[1]
-		err = cmp.Or(makeDir(w.OrdersDir), writeSynced(draft, text, 0o600))
+		err = cmp.Or(makeDir(w.OrdersDir), writeSynced(draft, text, os.O_EXCL, 0o600))
 	}
 	if err = cmp.Or(err, syncDir(filepath.Dir(draft))); err != nil {
 		_ = os.Remove(draft) // The report is as it was.
@@ -115,8 +115,10 @@ func (f *ReportFile) readWhole(drafts [2]string) ([]byte, error) {
 		return nil, err
 	}
 	for _, draft := range drafts {
-		if !exists(draft) {
+		if info, err := os.Lstat(draft); err != nil {
 			continue
+		} else if !info.Mode().IsRegular() { // A link could lead to a secret, which would be copied into the report.
+			return nil, fmt.Errorf("%s is no draft of the results; move it away", draft)
 		}
 		text, err := os.ReadFile(draft)
 		if err != nil {
@@ -132,14 +134,14 @@ func (f *ReportFile) readWhole(drafts [2]string) ([]byte, error) {
 }
 
 func (f *ReportFile) finish(draft string, text []byte) error {
-	if err := writeSynced(f.target, text, 0o644); err != nil {
+	if err := writeSynced(f.target, text, os.O_TRUNC, 0o644); err != nil {
 		return err
 	}
 	return os.Remove(draft)
 }
 
-func writeSynced(path string, text []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+func writeSynced(path string, text []byte, flag int, mode fs.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, mode)
 	if err != nil {
 		return err
 	}
