@@ -100,10 +100,8 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, out *ReportFile, 
 		return errors.Join(sentNothing(err), w.printPayout(all), w.writeReport(ctx, out, all, rec))
 	}
 	err = w.payRows(ctx, rec, status, all, untilFinal)
-	if errors.Is(err, client.ErrRestored) { // Nothing that the ledger has said of a row can be relied on.
-		for _, r := range having(all, rowSaved, rowPaid, rowRejected, rowUnknown) {
-			r.take(client.PayoutResult{}, rowUnknown)
-		}
+	if errors.Is(err, client.ErrRestored) {
+		w.reviewAfterRestore(ctx, having(all, rowSaved, rowPaid, rowRejected, rowUnknown))
 	}
 	// The record comes first, since printing may end the process.
 	unrecorded := w.addToRecord(ctx, rec, status, all, false)
@@ -111,6 +109,16 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, out *ReportFile, 
 		unrecorded = fmt.Errorf("recording the results, which another run can do: %w", unrecorded)
 	}
 	return errors.Join(err, unrecorded, w.printPayout(all), w.writeReport(ctx, out, all, rec))
+}
+
+// reviewAfterRestore asks about some rows again, since nothing that the ledger has said of them can be relied on.
+func (w *Wallet) reviewAfterRestore(ctx context.Context, rows []*RowResult) {
+	for _, r := range rows {
+		if r.Result = rowUnknown; r.ID != "" {
+			r.Why = "it was saved, and the ledger has since been restored"
+		}
+	}
+	_ = w.lookUpRows(ctx, rows, rowUnknown) // A row that gets no answer stays unknown, and keeps its id.
 }
 
 // writeReport derives the report from the record as it is by now. That is nil if it could not be read.

@@ -3,6 +3,7 @@ package wallet
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -217,4 +218,40 @@ func TestNewResultsAreTheSameFileAsTheEarlierOnes(t *testing.T) {
 			t.Errorf("it holds %q, and has the mode %v", text, after.Mode())
 		}
 	})
+}
+
+// The restore comes as the run asks for the last row's verdict, and loses only that row.
+func TestARunThatMeetsARestoreKeepsTheIDsOfTheRowsThatSurvive(t *testing.T) { // bug 5320
+	for _, linkHolds := range []bool{true, false} {
+		playPayouts(t, func(s payoutScene) {
+			s.pays(s.run)
+			s.run.rows = rowsNamed("a", "b", "c")
+			sent, told := false, false
+			w := s.run.wallet(s.ledger, func(call string, answer func()) bool {
+				if told && !linkHolds {
+					return false
+				}
+				answer()
+				if told = told || sent && call == api.LedgerHistoryProcedure; call == api.LedgerSubmitBatchProcedure {
+					sent = true
+					s.ledger.restore(s.ledger.height - 1)
+				}
+				return true
+			})
+			down := linkedLedger{link: func(string, func()) bool { return false }}
+			w.Watchers = []*client.Watcher{client.DialWatcher("w", client.WithHTTPClient(&http.Client{Transport: down}))}
+			out, err := OpenReport(s.run.report)
+			noError(s.T, err)
+			if err := w.Payout(s.Context(), s.run.rows, out, false); !errors.Is(err, client.ErrRestored) {
+				t.Fatalf("it ends with %v", err)
+			}
+			// Without an answer, any of the three may have survived.
+			want := map[bool][]string{true: {"paid,ID", "paid,ID", "unknown,"}, false: {"unknown,ID", "unknown,ID", "unknown,ID"}}[linkHolds]
+			for i, line := range strings.Split(anID.ReplaceAllString(s.report(), "ID"), "\n")[1:4] {
+				if !strings.Contains(line, ",1.00,"+want[i]+",") {
+					t.Errorf("a line is %s, and not %s", line, want[i])
+				}
+			}
+		})
+	}
 }

@@ -181,7 +181,7 @@ func (r *RowResult) line() outcome {
 // A move that the ledger may have forgotten still stands, whatever has been paid since.
 func (line *reportLine) replaced() bool {
 	r := line.row
-	return r != nil && r.ID != "" && r.tried != nil && !r.outlived && slices.Contains(r.storedBefore.ids, line.ID)
+	return r != nil && r.outcome().confirmed() && r.tried != nil && !r.outlived && slices.Contains(r.storedBefore.ids, line.ID)
 }
 
 // carried is a line that is kept for its id alone. It is of no row of this run's file, so it has no row's number.
