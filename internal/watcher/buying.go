@@ -191,6 +191,9 @@ func (s *session) lookAtFunds(ctx context.Context) error {
 	if err == nil && status.Height == s.executor.height && status.Head != s.executor.hash.String() {
 		return errFalseBlocks
 	}
+	if w := status.GetWitnessing(); err == nil && status.Height >= s.executor.height && (w.GetWaitTicks() == 0 || w.Firm) {
+		s.announcement.Confirm(chain.Amended{Serial: status.Amendments.GetSerial(), NoticeLeft: status.Amendments.GetNoticeLeft()})
+	}
 	account, err := s.ledger.Purses(ctx, chain.KeyOf(s.secret))
 	if err == nil {
 		s.book.Balance, s.book.Exposure, s.book.FundsAt = account.Account.GetBalance(), account.Account.GetExposure(), account.Height

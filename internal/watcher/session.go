@@ -96,7 +96,7 @@ func (p *process) start(ctx context.Context) (*session, *chain.Block, error) {
 	standing := b.Outcome.Standing
 	s.from, s.missed = standing.RecordedEpoch(), s.executor.confirmed.number
 	s.followGame(b)
-	s.announcement.Follow(&b.Outcome)
+	s.announcement.Begin(&b.Outcome)
 	status, err := p.ledger.Status(ctx) // Blocks have come while it was catching up.
 	if err != nil {
 		return nil, nil, fmt.Errorf("asking how the ledger stands: %w", err)

@@ -214,6 +214,9 @@ func describeTerms(l *ledger.Ledger, status *api.StatusResponse) {
 	status.Program, status.Amendments = api.NewProgram(t.Program), api.NewAmendments(amended)
 	if next := l.PendingTerms(); next != nil {
 		status.Amendments.Notice, status.Amendments.Changes = phrase.Notice(amended, t.Constants.BlockTime), phrase.Changes(t, next)
+		if least := l.NoticeAfterResume(); least < amended.NoticeLeft {
+			status.Amendments.Notice += " An outage has begun its notice again. If the witnesses vouch that nothing was lost, it has only " + phrase.Blocks(least, t.Constants.BlockTime) + "."
+		}
 	}
 }
 

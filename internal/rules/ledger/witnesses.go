@@ -40,6 +40,11 @@ func (l *Ledger) WaitIsOpen() bool {
 	return l.wary > 0 && !l.firm && l.incarnation != chain.Incarnation{}
 }
 
+// NoticeAfterResume is what a Resume would leave of the pending notice.
+func (l *Ledger) NoticeAfterResume() uint64 {
+	return min(l.noticeLeft, max(left(l.noticeLeft, l.noticeAdded), 1))
+}
+
 // Authority is the key that names the witnesses, and may vouch in their place.
 func (l *Ledger) Authority() chain.Key { return l.authority }
 

@@ -19,19 +19,41 @@ type Announcement struct {
 	chain.Amended
 	Terms *chain.Terms // These have been read, and have the next hash.
 	Of    chain.Hash
+
+	// Sure is how many blocks of the notice are certain to come. An outage begins a notice again,
+	// and the witnesses may then take that back in any block, so NoticeLeft can be far more.
+	Sure uint64
+}
+
+// Begin is Follow for the first block that a provider sees, before which a notice may have begun again.
+func (a *Announcement) Begin(out *chain.Outcome) {
+	a.Follow(out)
+	a.Sure = 0
 }
 
 // Follow takes terms to be pending until a block has gone by them. Only then is the executor sure to have opened their epoch.
 func (a *Announcement) Follow(out *chain.Outcome) {
+	if a.Serial != out.Amended.Serial {
+		a.Sure = out.Amended.NoticeLeft
+	} else {
+		a.Sure = min(max(a.Sure, 1)-1, out.Amended.NoticeLeft)
+	}
 	if a.Amended = out.Amended; a.InForce.Since > out.Epoch {
 		a.Pending = a.InForce.Terms
+	}
+}
+
+// Confirm takes how amendments stood in the last block that it has followed, or in a later one, at which no wait after an outage could still end early.
+func (a *Announcement) Confirm(then chain.Amended) {
+	if then.Serial == a.Serial {
+		a.Sure = max(a.Sure, min(then.NoticeLeft, a.NoticeLeft))
 	}
 }
 
 // Unapproved says why a sale might come under terms that have not been approved, if it might.
 func (p Policy) Unapproved(g *genesis.Genesis, open *chain.Terms, a Announcement) error {
 	all := []*chain.Terms{open}
-	if a.Pending != (chain.Hash{}) && a.NoticeLeft <= chain.QuoteBlocks {
+	if a.Pending != (chain.Hash{}) && a.Sure <= chain.QuoteBlocks {
 		if a.Of != a.Pending {
 			return fmt.Errorf("the terms %s are about to take effect, and it has not been able to read them", a.Pending)
 		}
