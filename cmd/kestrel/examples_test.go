@@ -160,3 +160,13 @@ func TestTheExamplePoolTradesTwoAssetsAndGivesAllBack(t *testing.T) {
 	term.fail(hers+"--payee-asset EUR 5", "none of that asset aside")
 	term.run(out(call, "100000000000")+"kestrel balance", "999,800.01 EUR in Kestrel", "999,998.88923451 ETH in Kestrel")
 }
+
+func TestALockThatCannotBeReadHoldsUpNoOther(t *testing.T) { // bug 5036
+	s := startExample(t, "issuer", "-asset", "ETH")
+	ann := s.newKey("ann")
+	s.run(fmt.Sprintf(`cp $KESTREL_KEY issuer.key
+		echo '{"mistyped": {"To": "%[1]sq", "Wei": 1}, "no sum": {"To": "%[1]s", "Wei": "x"}, "sound": {"To": "%[1]s", "Wei": 1000000000000000000}}' > locks.json`, ann))
+	s.runUntil("grep -q address log")
+	s.run("cat log", "lock mistyped: ", "lock no sum: ")
+	s.run("kestrel balance "+ann+" --asset ETH", "Ledger   1.00000000 ETH")
+}

@@ -83,13 +83,32 @@ func (x *exchange) credit(ctx context.Context, customer string, address chain.Ke
 func (x *exchange) creditTagged(ctx context.Context) (err error) {
 	defer x.saveChanges()
 	s := x.statementOf(x.Shared, x.SharedCursor, len(x.Credited) > 0)
-	if x.SharedCursor == "" {
-		if x.SharedCursor, err = x.ledger.CursorAt(ctx, "", x.since); err != nil {
+	from, unread := x.SharedCursor, x.SharedCursor == ""
+	if unread {
+		if from, err = x.startOfShared(ctx); err != nil {
 			return err
 		}
 	}
-	x.SharedCursor, err = x.read(ctx, x.Shared, s, x.SharedCursor, func(e *api.Event) string { return e.Move.GetTag() })
+	x.SharedCursor, err = x.read(ctx, x.Shared, s, from, func(e *api.Event) string { return e.Move.GetTag() })
+	if errors.Is(err, client.ErrGap) && x.SharedCursor == from && (unread || from == "0") { // The books keep no cursor that -since could not change.
+		x.SharedCursor = ""
+		return fmt.Errorf("%w; start again with -since, and the height of a kept block before the first deposit", err)
+	}
+	x.changed = x.changed || unread
 	return err
+}
+
+// startOfShared is where the shared address's feed begins. One that has no account has had no deposit, however old the chain is.
+func (x *exchange) startOfShared(ctx context.Context) (string, error) {
+	now, err := x.ledger.History(ctx, "")
+	if err != nil {
+		return "", err
+	}
+	shared, err := x.ledger.Purse(ctx, x.Shared, x.Asset.ID)
+	if err != nil || shared.Account == nil {
+		return now, err
+	}
+	return x.ledger.CursorAt(ctx, "", x.since)
 }
 
 const pagesPerSave = 32

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -124,22 +125,31 @@ func (s *issuer) round(ctx context.Context) error {
 	if err := s.readFeed(ctx); err != nil {
 		return err
 	}
-	var errs []error // One failure holds up no other move.
+	var errs []error  // One failure holds up no other move.
+	restored := false // The books may then be undone, which the next round's feed tells.
 	send := func(name string, move chain.Move) {
+		if restored {
+			return
+		}
 		if _, err := s.ledger.SendOnce(ctx, s.signer, name, move); err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", name, err))
+			errs, restored = append(errs, fmt.Errorf("%s: %w", name, err)), errors.Is(err, client.ErrRestored)
 		}
 	}
 	for _, r := range s.Due {
 		send(r.Name, chain.Burn{Sum: s.Asset.Of(r.Units).Sum()})
 	}
-	var locks map[string]lock
+	var locks map[string]json.RawMessage
 	if err := load("locks.json", &locks); err != nil {
 		return errors.Join(append(errs, err)...)
 	}
 	for _, id := range slices.Sorted(maps.Keys(locks)) {
-		name, l := "lock "+id, locks[id]
+		name := "lock " + id
 		if s.Minted[s.reference(name)] {
+			continue
+		}
+		var l lock
+		if err := json.Unmarshal(locks[id], &l); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", name, err))
 			continue
 		}
 		// Rounding down leaves what is locked to cover the supply.

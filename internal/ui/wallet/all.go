@@ -72,7 +72,7 @@ func (w *Wallet) newestBalance(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
 	for {
-		answer, err := w.inKestrel(ctx, account.Account, height)
+		answer, err := w.agreedBalance(ctx, account.Account)
 		switch {
 		case err == nil && answer.Unconfirmed != nil && answer.Unconfirmed.Height >= height:
 			return answer.Unconfirmed.Held(), nil

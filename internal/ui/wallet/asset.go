@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -21,8 +22,32 @@ func (w *Wallet) Denomination(ctx context.Context, name string) (d chain.Denomin
 		err = fmt.Errorf("no asset %.80q is listed on this chain; kestrel asset show lists those that are", name)
 	} else if err == nil {
 		w.denominations = append(w.denominations, d)
+		w.bySymbol = w.bySymbol || !d.IsDollars() && !strings.EqualFold(name, d.ID.String())
 	}
 	return d, err
+}
+
+// checkSymbols refuses another try of a payment whose asset a restore has lost, unless the command names its assets by their ids.
+// The symbol may have gone to another asset since, with other decimals or another issuer.
+func (w *Wallet) checkSymbols(ctx context.Context, j *job) error {
+	if !w.bySymbol {
+		return nil
+	}
+	for _, k := range j.tries {
+		for _, id := range []chain.AssetID{chain.SumOf(k.Move).Asset, chain.Recipient(k.Move).Asset} {
+			if id.IsZero() || slices.ContainsFunc(w.denominations, func(d chain.Denomination) bool { return d.ID == id }) {
+				continue
+			}
+			_, err := askOf(ctx, w, w.Ledger.Denomination, id.String())
+			if errors.Is(err, chain.UnknownAsset) {
+				return fmt.Errorf("an earlier try of this payment was in the asset %s, which the ledger no longer lists, since it has been restored\n"+
+					"Its symbol may now be another's. To pay in that, name it by its id, which kestrel asset show gives", id)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // UseAsset makes the named asset the one that the command is about.

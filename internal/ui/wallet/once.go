@@ -150,6 +150,9 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 	} else if err = w.heedPayouts(ctx, j); errors.As(err, &forgotten) {
 		f.Forgotten, err = true, nil
 	}
+	if err == nil && last == nil {
+		err = w.checkSymbols(ctx, j)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -38,7 +39,7 @@ func (w *Wallet) readPurse(ctx context.Context, a *api.Account) (purseBalance, *
 	if len(w.Watchers) == 0 {
 		return b, nil, nil
 	}
-	held, err := w.inKestrel(ctx, a, 0)
+	held, err := w.agreedBalance(ctx, a)
 	if err != nil {
 		return b, nil, err
 	}
@@ -54,9 +55,11 @@ func (w *Wallet) otherBalances(ctx context.Context, purses []*api.Account) ([]pu
 	all, lines := make([]purseBalance, len(purses)), make([]string, len(purses))
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(pursesAtOnce)
+	quiet := *w // Any watcher that is silent has been named for the dollars.
+	quiet.Notes = io.Discard
 	for i, a := range purses {
 		asking.Go(func() (err error) {
-			all[i], _, err = w.readPurse(ctx, a)
+			all[i], _, err = quiet.readPurse(ctx, a)
 			lines[i] = all[i].line()
 			return err
 		})

@@ -60,7 +60,7 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	}
 	var held *api.BalanceResponse
 	if len(w.Watchers) > 0 {
-		if held, err = w.inKestrel(ctx, a, 0); err != nil {
+		if held, err = w.agreedBalance(ctx, a); err != nil {
 			return err
 		}
 		if b.Kestrel, b.Epoch = &held.Balance, &held.Epoch; held.Unconfirmed != nil {
@@ -91,8 +91,8 @@ func describeHeld(d chain.Denomination, inKestrel *api.BalanceResponse) string {
 		d.Format(inKestrel.Held()), since, d.Format(newest.Held()), newest.Height)
 }
 
-// inKestrel asks the watchers in turn until one has executed a height. If none has, it gives the newest of their answers.
-func (w *Wallet) inKestrel(ctx context.Context, a *api.Account, height uint64) (*api.BalanceResponse, error) {
+// inKestrel is for advice alone. It asks the watchers in turn until one has executed the newest block. If none has, it gives the last answer.
+func (w *Wallet) inKestrel(ctx context.Context, a *api.Account) (*api.BalanceResponse, error) {
 	status, err := ask(ctx, w, w.Ledger.Status)
 	if err != nil {
 		return nil, err
@@ -103,10 +103,7 @@ func (w *Wallet) inKestrel(ctx context.Context, a *api.Account, height uint64) (
 		if err != nil {
 			return nil, err
 		}
-		if newest.GetUnconfirmed() == nil || answer.Unconfirmed.GetHeight() > newest.Unconfirmed.Height {
-			newest = answer
-		}
-		if answer.Unconfirmed == nil || answer.Unconfirmed.Height < height {
+		if newest = answer; answer.Unconfirmed == nil {
 			return nil, errors.New("it is behind")
 		}
 		return answer, nil

@@ -107,7 +107,7 @@ func (w *Wallet) balanceInKestrel(ctx context.Context, sum chain.Sum, height uin
 	brief := *w
 	brief.Timeout = min(w.Timeout, advicePatience)
 	for {
-		answer, err := brief.inKestrel(ctx, account.Account, 0)
+		answer, err := brief.inKestrel(ctx, account.Account)
 		if err != nil {
 			return newest
 		}

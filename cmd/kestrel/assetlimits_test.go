@@ -60,3 +60,19 @@ func TestWhatAnAddressGetsFromItsOwnCallIsNoCreditInAnyAsset(t *testing.T) { // 
 		}
 	}
 }
+
+func TestANamedPaymentIsNotMadeInTheAssetThatARestoreGaveItsSymbol(t *testing.T) { // bug 5017
+	term := startWithAssets(t)
+	list := func(decimals string) string {
+		return "kestrel asset propose g" + decimals + ".json --list GBP:" + decimals + " --issuer $(kestrel key show $KESTREL_KEY); " +
+			"kestrel asset sign g" + decimals + ".json --key authority.key; kestrel asset announce g" + decimals + ".json; " +
+			"until kestrel asset mint 900 --asset GBP --reference supply" + decimals + "; do sleep 0.1; done"
+	}
+	pay := "kestrel pay " + term.newKey("ann") + " 5 --reference invoice --asset "
+	restore := term.backUp()
+	term.run(list("2") + "; " + pay + "GBP")
+	restore()
+	term.run(list("0"))
+	term.fail(pay+"GBP", "no longer lists", "by its id")
+	term.run(pay+"$(kestrel asset show GBP --json | jq -r .denomination.id)", "Saved in block")
+}
