@@ -14,7 +14,7 @@ The watcher finds the call in the key's feed of dollars, where the ledger lists 
 | Show the payment as the call's event. | The ledger's page has no such event, so clients of `727021fe`, which merge the two pages, would drop it. |
 | Store the caller with each change. | Epochs that are stored already lack it, so two honest watchers would disagree for as long as they keep those. |
 
-**Test.** `TestWhatAnAddressGetsFromItsOwnCallIsNoCreditInAnyAsset`, and a case in `api/testdata/credits.json` for both clients.
+**Tests.** `TestWhatAnAddressGetsFromItsOwnCallIsNoCreditInAnyAsset`, `TestEveryOwnCallIsMarkedHoweverBusyItsKeyIs`, and a case in `api/testdata/credits.json` for both clients.
 
 **Cost.** A page of another asset's feed that has adjustments takes two more calls to the ledger. If the key's feed of dollars is busy it takes two or more for each block, and ends after eight such blocks.
 Until all of a client's watchers are upgraded, they disagree about such an adjustment, and its feed stops there.

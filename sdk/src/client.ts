@@ -259,7 +259,9 @@ export class Client {
     const [made] = await findPayments(this.ledger, sender, [references], options);
     // The ledger itself answers an order whose name is paid or taken, so only an odd name stops here.
     if (references.length > 0 && decide({ named: true, saved: made && [{}], oddName: !isPlainName(options.reference!) }).why === 'odd')
-      throw new RangeError("a new payment's name may have only letters, digits, punctuation, symbols and inner spaces");
+      throw new RangeError(
+        "a new payment's name may have only letters, digits, punctuation, symbols and inner spaces, with one alphabet to a word",
+      );
     const order = Order.at(status, sender, move, made?.reference ?? references[0]);
     return made ? order.retrying({ expiry: made.expiry }) : order;
   }
