@@ -112,3 +112,19 @@ func TestANilPointerIsAFaultInGo(t *testing.T) { // bug 3520
 		}
 	}
 }
+
+// Bug 5038.
+func TestGoRefusesAStateThatCanHoldAPointer(t *testing.T) {
+	for state, held := range map[string]string{
+		"struct{ set bool; word []byte }": "[]byte",
+		"[4]struct{ name string }":        "string",
+		"struct{ last *app.Call }":        "app.Call",
+	} {
+		if _, err := buildGo(t, inMain("type state "+state, "_ = app.State[state]()")); err == nil || !strings.Contains(err.Error(), held+", which can hold a pointer") {
+			t.Errorf("%s gives %v", state, err)
+		}
+	}
+	if _, err := buildGo(t, inMain("func get[T any]() *T { return app.State[T]() }", "_ = get[[]byte]()")); err == nil || !strings.Contains(err.Error(), "app.go:3: ") {
+		t.Errorf("a state that is named through a type parameter gives %v", err)
+	}
+}

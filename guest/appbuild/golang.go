@@ -28,18 +28,28 @@ func BuildGo(ctx context.Context, sources []string, diagnostics io.Writer) (imag
 		if err := writeGoModule(dir, sources); err != nil {
 			return nil, err
 		}
-		build := func(flags string, output io.Writer) error {
+		command := func(flags string, verb ...string) *exec.Cmd {
 			const uncompressed = "-d=compressinstructions=0"
-			args := []string{"build", "-o", "app.elf", "-trimpath", "-buildvcs=false", "-gcflags=all=" + uncompressed, "-asmflags=all=" + uncompressed}
+			args := append(verb, "-trimpath", "-buildvcs=false", "-gcflags=all="+uncompressed, "-asmflags=all="+uncompressed)
 			for _, packages := range []string{"./...", "math/bits", "slices", "cmp"} {
 				args = append(args, "-gcflags="+packages+"="+uncompressed+" "+flags)
 			}
 			cmd := exec.CommandContext(ctx, "go", args...)
 			cmd.Dir = dir
 			cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "GORISCV64=rva20u64", "CGO_ENABLED=0", "GOEXPERIMENT=", "GOWORK=off", "GOFLAGS=")
-			return runCompiler(cmd, output)
+			return cmd
+		}
+		build := func(flags string, output io.Writer) error {
+			return runCompiler(command(flags, "build", "-o", "app.elf"), output)
 		}
 		if err := build("", diagnostics); err != nil {
+			return nil, err
+		}
+		exports, err := command("", "list", "-export", "-deps", "-f", exportFormat).Output()
+		if err != nil {
+			return nil, fmt.Errorf("listing the packages: %w", err)
+		}
+		if err := checkState(dir, exports); err != nil {
 			return nil, err
 		}
 		// If Go's cache has kept a package but not its listing, the build says nothing. -D is unused here, and makes it compile anew.
