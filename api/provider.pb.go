@@ -361,8 +361,8 @@ type BookResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The last block that it has executed. It is 0 if it has none that the ledger vouches for,
-	// as after a restore. Its balance and its exposure are then not known.
+	// The block after which the ledger gave its balances and exposures. It is 0 while those are not known,
+	// as after a start or a restore.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Whether it is buying; if not, a sentence on why.
 	Buying bool   `protobuf:"varint,4,opt,name=buying,proto3" json:"buying,omitempty"`

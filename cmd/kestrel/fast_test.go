@@ -389,7 +389,8 @@ func TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers(t *testing.T) {
 	term.run("kestrel deposit 60")
 	status, err := term.ledger().Status(term.ctx)
 	must(t, err)
-	term.awaitBook(n, "took the false block", func(b *api.BookResponse) bool { return b.Buying && b.Height >= status.Height })
+	term.run(fmt.Sprintf(`until (($(curl -s --json {} %s/kestrel.v1.Watcher/Status | jq -r '.height // 0') >= %d)); do sleep 0.05; done`, n.URL(), status.Height))
+	term.awaitBook(n, "took the false block", (*api.BookResponse).GetBuying)
 	term.fail("kestrel withdraw 50 --fast --key alice.key --watchers=", "no provider bought it", "stale_quote")
 
 	hides.Store(false)

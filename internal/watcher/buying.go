@@ -159,9 +159,9 @@ func (w watcher) standingView(ctx context.Context) view {
 func (w watcher) Book(ctx context.Context, _ *api.BookRequest) (*api.BookResponse, error) {
 	p, v := w.process, w.standingView(ctx)
 	answer := &api.BookResponse{
-		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.height, Buying: v.whyNotBuying() == nil,
+		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.statedAt, Buying: v.whyNotBuying() == nil,
 		FlatFee: p.policy.Fees.Flat, FeeBps: p.policy.Fees.Bps, DryFeeBps: p.policy.Fees.DryBps, Version: daemon.Version(),
-		Balance: v.Balance, Exposure: v.Exposure, Assets: p.describeDesks(v),
+		Balance: v.stated.Balance, Exposure: v.stated.Exposure, Assets: p.describeDesks(v),
 	}
 	if why := v.whyNotBuying(); why != nil {
 		answer.Why = notBuying(why)
@@ -196,7 +196,7 @@ func (s *session) lookAtFunds(ctx context.Context) error {
 	}
 	account, err := s.ledger.Purses(ctx, chain.KeyOf(s.secret))
 	if err == nil {
-		s.book.Balance, s.book.Exposure, s.book.FundsAt = account.Account.GetBalance(), account.Account.GetExposure(), account.Height
+		s.book.State(account.Height, account.Account.GetBalance(), account.Account.GetExposure())
 		s.notePurses(account)
 	} else if s.book.FundsAt == 0 {
 		return fmt.Errorf("asking for its balance: %w", err)
@@ -207,8 +207,8 @@ func (s *session) lookAtFunds(ctx context.Context) error {
 func (p *process) scrapeBuying(s *scrape.Readings, v view) {
 	s.Flag("provider_buying", "1 if it is a ready watcher, and sees no reason to stop.", v.whyNotBuying() == nil)
 	s.Flag("provider_stopped_by_loss", "1 while it has lost money in an epoch after accept_losses_up_to.", p.whyStopped() != nil)
-	s.Gauge("provider_balance_cents", "Its balance on the ledger.", float64(v.Balance))
-	s.Gauge("provider_exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", float64(v.Exposure))
+	s.Gauge("provider_balance_cents", "Its balance on the ledger.", float64(v.stated.Balance))
+	s.Gauge("provider_exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", float64(v.stated.Exposure))
 	s.Counter("provider_bought", "Withdrawals that it bought, in the blocks that it has followed.", float64(v.Bought))
 	s.Counter("provider_earned_cents", "What the escrow paid it for those, less their prices.", float64(v.Earned))
 	s.Counter("provider_lost_cents", "The prices of those that the escrow did not pay it for.", float64(v.Lost))

@@ -22,6 +22,7 @@ type purseBook struct {
 // purseFunds is what a view shows of one.
 type purseFunds struct {
 	market.Funds
+	stated  market.Funds
 	account chain.Account
 	asset   chain.Denomination
 }
@@ -35,8 +36,8 @@ func (s *session) notePurses(answer *api.AccountResponse) {
 		if s.purses[asset.ID].Book == nil {
 			s.purses[asset.ID] = purseBook{market.NewBook(account), asset}
 		}
-		b := s.purses[asset.ID]
-		b.Balance, b.Exposure, b.FundsAt, accounts = purse.Units, purse.ExposureUnits, answer.Height, append(accounts, account)
+		s.purses[asset.ID].State(answer.Height, purse.Units, purse.ExposureUnits)
+		accounts = append(accounts, account)
 	}
 	s.accounts.Store(&accounts)
 }
@@ -44,7 +45,7 @@ func (s *session) notePurses(answer *api.AccountResponse) {
 func (s *session) purseFunds() map[chain.AssetID]purseFunds {
 	funds := make(map[chain.AssetID]purseFunds, len(s.purses))
 	for id, b := range s.purses {
-		funds[id] = purseFunds{b.Funds, b.Account, b.asset}
+		funds[id] = purseFunds{b.Funds, b.Stated, b.Account, b.asset}
 	}
 	return funds
 }
@@ -88,7 +89,7 @@ func (p *process) describeDesks(v view) (all []*api.AssetBook) {
 		d, err := p.deskFor(v, id)
 		book := &api.AssetBook{
 			Asset:   &api.Denomination{Id: id.String(), Symbol: purse.asset.Symbol, Decimals: uint32(purse.asset.Decimals)},
-			FlatFee: d.Fees.Flat, MaxWithdrawal: d.MaxWithdrawal, Balance: purse.Balance, Exposure: purse.Exposure,
+			FlatFee: d.Fees.Flat, MaxWithdrawal: d.MaxWithdrawal, Balance: purse.stated.Balance, Exposure: purse.stated.Exposure,
 		}
 		if err != nil {
 			book.Why = notBuying(err)

@@ -123,7 +123,8 @@ func TestABookGivesNoBalanceThatARestoreHasUndone(t *testing.T) {
 				now = old
 			}
 			p, handler := providerOf(now)
-			s := started(&session{process: p, book: &market.Book{Funds: market.Funds{Balance: 4321}, FundsAt: 1}, executor: old.executor(last, old.start)})
+			s := started(&session{process: p, book: market.NewBook(0), executor: old.executor(last, old.start)})
+			s.book.State(1, 4321, 0)
 			s.publish()
 			go p.fresh.keepAsking(t.Context(), p.ledger, p.callPatience())
 			answer := post(t.Context(), handler, api.ProviderBookProcedure, "{}")
@@ -239,5 +240,28 @@ func TestNoQuoteOutlastsAShortNotice(t *testing.T) {
 		if answer.GetQuote().GetExpiry() != 11 {
 			t.Errorf("it answers %v, %v", answer, err)
 		}
+	})
+}
+
+// Bug 5046.
+func TestABookGivesOnlyFiguresThatTheLedgerHasGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		w.block(alice)
+		p, _ := providerOf(w)
+		s := started(&session{process: p, book: market.NewBook(7), executor: w.executor(w.block(alice), w.start)})
+		go p.fresh.keepAsking(t.Context(), p.ledger, p.callPatience())
+		expect := func(height, balance uint64) {
+			t.Helper()
+			s.publish()
+			if book, err := (watcher{process: p}).Book(t.Context(), nil); err != nil || book.Height != height || book.Balance != balance || book.Exposure != 0 {
+				t.Errorf("the book is %v, with the error %v, and the ledger has given %d at block %d", book, err, balance, height)
+			}
+		}
+		expect(0, 0)
+		s.book.State(1, 4321, 0)
+		s.book.Follow(2, &chain.Outcome{Sales: []chain.Sale{{Buyer: 7, Price: 99, Amount: 100}}, Payouts: []chain.Payout{{Payee: 7, Record: chain.Record{Amount: 100}}}})
+		expect(1, 4321)
 	})
 }

@@ -33,6 +33,8 @@ type view struct {
 	silence silence
 	purses  map[chain.AssetID]purseFunds
 	market.Funds
+	stated   market.Funds // See market.Book.
+	statedAt uint64
 	market.Totals
 }
 

@@ -209,6 +209,7 @@ func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
 	v := view{heard: time.Now(), kestrel: k, ends: s.ends, from: s.from, missed: s.missed, trail: s.trail, claims: s.claims, silence: s.silence, Funds: s.book.Funds, Totals: s.book.Totals}
+	v.stated, v.statedAt = s.book.Stated, s.book.FundsAt
 	v.purses = s.purseFunds()
 	s.noteMishandled(k.epochs()...)
 	s.backdateUndoneLoss(k.open.number)

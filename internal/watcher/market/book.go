@@ -8,9 +8,11 @@ import "github.com/kestrel-bridge/kestrel/chain"
 // within its cover and its floor, however many there are.
 type Book struct {
 	Account chain.Account
+	// Funds counts the sales since FundsAt too, so that a quote need not wait for the next answer.
+	// It counts no repayment since, so it is a cautious figure for prices, and may never have been the account's.
 	Funds
-	// FundsAt is the block after which a replica gave the balance and the exposure, or 0.
-	// The sales since then are counted too, so that a quote need not wait for the next answer.
+	// Stated has the balance and the exposure that a replica gave after the block FundsAt, which is 0 until one has.
+	Stated  Funds
 	FundsAt uint64
 
 	owed map[withdrawal]chain.Sale // what it has bought in the blocks followed, until the escrow has settled it
@@ -35,6 +37,12 @@ type Totals struct{ Bought, Earned, Lost uint64 }
 
 // NewBook returns the empty book of a provider with an account.
 func NewBook(me chain.Account) *Book { return &Book{Account: me, owed: map[withdrawal]chain.Sale{}} }
+
+// State takes a replica's word on the account after a block.
+func (b *Book) State(height, balance, exposure uint64) {
+	b.Balance, b.Exposure, b.FundsAt = balance, exposure, height
+	b.Stated = b.Funds
+}
 
 // Follow takes the next block's outcome.
 func (b *Book) Follow(height uint64, out *chain.Outcome) {

@@ -217,8 +217,8 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
   key: string;
 
   /**
-   * The last block that it has executed. It is 0 if it has none that the ledger vouches for,
-   * as after a restore. Its balance and its exposure are then not known.
+   * The block after which the ledger gave its balances and exposures. It is 0 while those are not known,
+   * as after a start or a restore.
    *
    * @generated from field: uint64 height = 3;
    */
