@@ -15,13 +15,38 @@ import (
 var ErrSecretTag = errors.New("the tag is your secret key, and anyone who read it could take your money; " +
 	"give the tag that the recipient asked for")
 
-// CheckTag fails with ErrSecretTag if a tag would publish the signer's key. A hardware module's key cannot be compared.
+// CheckTag fails with ErrSecretTag if a tag would publish the signer's key.
 func CheckTag(signer crypto.Signer, tag chain.Tag) error {
-	secret, ok := signer.(ed25519.PrivateKey)
-	if ok && len(tag) == 2*ed25519.SeedSize && strings.EqualFold(string(tag), hex.EncodeToString(secret.Seed())) {
+	if HoldsSecret(signer, string(tag)) {
 		return ErrSecretTag
 	}
 	return nil
+}
+
+// ErrSecretInMove stops a move that has the key that would sign it as an id, or in its data. Every move is public.
+var ErrSecretInMove = errors.New("the move has your secret key in place of an id, or in its data, and anyone who read it could take your money")
+
+// HoldsSecret reports whether a text has the digits of the signer's key in it. A hardware module's key cannot be compared.
+func HoldsSecret(signer crypto.Signer, text string) bool {
+	secret, ok := signer.(ed25519.PrivateKey)
+	return ok && len(text) >= 2*ed25519.SeedSize && strings.Contains(strings.ToLower(text), hex.EncodeToString(secret.Seed()))
+}
+
+// checkSecrecy fails if any field of a move would publish the signer's key.
+func checkSecrecy(signer crypto.Signer, move chain.Move) error {
+	extras := chain.ExtrasOf(move)
+	secret, ok := signer.(ed25519.PrivateKey)
+	if !ok || len(secret) != ed25519.PrivateKeySize {
+		return nil
+	}
+	seed := [ed25519.SeedSize]byte(secret)
+	call, _ := move.(chain.Call)
+	named := seed == chain.AppOf(move) || seed == chain.SumOf(move).Asset || seed == call.Payee.Asset || strings.Contains(extras.Data, string(seed[:]))
+	// An id that is left out is all zeros.
+	if named && seed != [ed25519.SeedSize]byte{} || HoldsSecret(signer, extras.Data) {
+		return ErrSecretInMove
+	}
+	return CheckTag(signer, extras.Tag)
 }
 
 // credentials matches up to an address's last @, so that it finds a password even in a URL that is malformed.

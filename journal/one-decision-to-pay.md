@@ -21,7 +21,7 @@ A second test goes through every combination of the facts, with up to two saved 
 
 - The search for a name's move, and the import of orders that have no reference, run before the decision. Each can stop the command by itself when it meets a file that is older than the ledger's memory.
 - Whether a try is older than that memory is still worked out in each language. Go lets an order that can still be sent count as recent, and TypeScript's payout has no such case.
-- Two browsers share no storage, and the page draws a random reference. So it cannot find a payment that another browser or the command has made. The command derives its reference from the move, and can.
+- Two browsers share no storage, and the page draws a random reference. So it cannot find a payment that another browser or the command has made. The command derives its reference from the move, and can. [The page now does too](references-of-the-page.md).
 
 ## What the check found
 

@@ -90,5 +90,6 @@ func main() {
 		daemon.OwnVariables(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
+	cli.FatalIfErrorf(refuseTypedSecret(cli))
 	cli.FatalIfErrorf(cli.Run())
 }

@@ -101,3 +101,17 @@ func TestTheWalletAsksBeforeItRepeatsACallAfterAReload(t *testing.T) { // bug 40
 	b.pressEnabled("#confirm")
 	b.see(`999,988\.00`)
 }
+
+func TestTheWalletsHistorySaysWhatAnApplicationAnswered(t *testing.T) { // bug 5382
+	program := needs.Program(t, "chromium")
+	needs.Program(t, appbuild.Compiler)
+	term := startKernel(t)
+	app := term.run(`kestrel app new tickets.c >/dev/null && kestrel app build tickets.c >/dev/null && kestrel app deploy tickets.app --json | jq -r .id`)
+	term.run("kestrel call --app " + app + " --limit 6 3; ! kestrel call --app " + app + " --limit 30 --force 11")
+	b, site := openBrowser(term, program), term.chain.Watchers[0].URL()
+	b.visit(site + "/wallet")
+	b.loadTreasuryHolding(term, `999,994\.00`)
+	b.see("The application says: “ask for at most 10 tickets", "Its fee was paid all the same", "The result is 3")
+	b.visit(site + "/#/find/" + app)
+	b.see(`Cells bought\s+\d{3}, for its image and its storage`)
+}

@@ -65,3 +65,16 @@ func TestAStrayFileBesideAnOrderIsPassedOver(t *testing.T) { // bug 3025
 	term.run(withdraw + "; for order in treasury.key.orders/references/*/*.json; do echo junk >${order%/*}/._${order##*/}; done")
 	term.run(withdraw, "already made this move")
 }
+
+func TestNoCommandSendsTheSecretKeyAsAnId(t *testing.T) { // bug 5033
+	term := startKernel(t)
+	shop, secret := term.newAccount("shop"), "$(cat $KESTREL_KEY)"
+	for _, command := range []string{
+		"kestrel status " + secret, "kestrel receipt " + secret, "kestrel app show " + secret, "kestrel app events $(tr a-f A-F <$KESTREL_KEY)",
+		"kestrel read 0 --app=" + secret, "KESTREL_APP=" + secret + " kestrel call --dry-run", "kestrel call --dry-run --hex 00" + secret,
+		"kestrel call --dry-run --text key:" + secret, "kestrel balance --asset " + secret, "kestrel balance --chain " + secret,
+		"kestrel pay " + shop + " 1 --after " + secret, "kestrel pay " + shop + " 1 --reference " + secret,
+	} {
+		term.fail(command, "your secret key")
+	}
+}

@@ -1,5 +1,7 @@
 // Gathering all that the ledger and some watchers say is wrong with a chain, as client/alarms.go does.
 
+import { ConnectError } from '@connectrpc/connect';
+
 import { dial, naming, withoutPassword, type CallOptions } from './failover.js';
 import { Watcher } from './gen/watcher_pb.js';
 
@@ -61,7 +63,7 @@ export async function gatherAlarms(
   };
   answers.forEach((answer, i) => {
     const add = (list: Alarm[], text: string) => list.push({ source: withoutPassword(sources[i]!), text: text.slice(0, MAX_TEXT) });
-    if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
+    if (answer.status === 'rejected') return add(all.unheard, ConnectError.from(answer.reason).rawMessage || 'it does not answer');
     const alarm = answer.value.alarm || (asset && answer.value.assetAlarms[asset.number]);
     const { vouches, vouchesForKept, doubt, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
     if (alarm) return add(all.raised, alarm);

@@ -16,6 +16,7 @@ import { askAbout, explainUndone } from './history.js';
 import { roomPrice } from './kernel.js';
 import type { Signer } from './key.js';
 import { APP_CALL_FIELDS, type Move } from './move.js';
+import { checkNoSecret } from './secrets.js';
 
 export type AppCall = Extract<Move, { kind: 'call'; app: string }>;
 
@@ -140,6 +141,7 @@ export class Applications {
    */
   async dryRun(caller: string, call: PlannedCall, options: CallOptions = {}): Promise<TryResponse> {
     checkKeys('the call', call, ['kind', ...APP_CALL_FIELDS]);
+    checkNoSecret(caller, call);
     const { ledger } = this.client;
     const { account } = await ledger.account({ by: { case: 'key', value: caller } }, options);
     // A key that has no account asks as the next to be opened, which has nothing.

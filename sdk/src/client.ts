@@ -32,6 +32,7 @@ import { Order, recipientOf, timeOf, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf, triesOf } from './names.js';
 import { decide } from './once.js';
 import { gatherFrom, Unproven } from './receipt.js';
+import { checkNoSecret } from './secrets.js';
 import { MAX_STRANGERS_ANSWER, Watchers } from './watchers.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
@@ -233,7 +234,8 @@ export class Client {
   /** Finds a listed asset, or dollars, by its symbol or its id. Its `denomination` serves `parseAmount`, `formatAmount` and `sumOf`. */
   async asset(name: string, options?: CallOptions): Promise<Asset & { denomination: Denomination }> {
     if (typeof name !== 'string' || name === '') throw new TypeError("an asset's name is its symbol or its id");
-    const { assets } = await this.ledger.assets({ asset: name.length === 64 ? name : name.toUpperCase() }, options);
+    // Only a symbol is sent. An id is looked for in the whole list, since its digits could be a secret key's.
+    const { assets } = await this.ledger.assets(name.length < 32 ? { asset: name.toUpperCase() } : {}, options);
     const found = assets.find(({ denomination }) => denomination && isAssetNamed(denomination, name));
     if (!found) throw new RangeError(`no asset ${JSON.stringify(name)} is listed on this chain`);
     return { ...found, denomination: found.denomination! };
@@ -253,6 +255,7 @@ export class Client {
   /** Makes a new order from an address, which lasts half a move's lifetime. It sends nothing. */
   async prepare(sender: string, move: Move, options: PrepareOptions = {}): Promise<Order> {
     checkOptions(options, true);
+    checkNoSecret(sender, move);
     // A name that is given as undefined is a slip, and must not turn into a payment that has none.
     const references = 'reference' in options ? referencesOf(sender, options.reference!) : [];
     const status = await this.ledger.status({}, options);
@@ -556,6 +559,7 @@ export class Client {
 
   async #startSelling(sender: string, sum: Sum, options: SellOptions, patient = false, accountFee = 0n): Promise<Selling> {
     const { least, leastUnits, maxTip = DEFAULT_MAX_TIP } = options;
+    checkNoSecret(sender, sum);
     checkBigints({ amount: (sum.asset ? sum.units : sum.amount) ?? null, least, leastUnits, maxTip });
     if ((sum.asset ? least : leastUnits) !== undefined)
       throw new RangeError('least is cents, and another asset takes leastUnits in its place');

@@ -5,7 +5,7 @@ import { test } from 'node:test';
 
 import { Client, followFeed, Key, Order, payout } from '@kestrel-bridge/client';
 
-import { chain, clientOf, failure, nodes } from './fake.js';
+import { chain, clientOf, failure, nodes, patience } from './fake.js';
 
 const key = Key.generate();
 const move = { kind: 'withdraw', to: key.address, amount: 25_00n };
@@ -70,6 +70,28 @@ test("signs no tag that is the sender's secret key, whoever holds that (bug 3014
     await assert.rejects(payout(clientOf({}), key, [{ reference: 'a', ...move, tag }]), /rows\[0\].*your secret key/);
   }
   await tagged(Key.generate().export().trim()).sign(key, 0n);
+});
+
+test("sends no id or data that is the sender's secret key (bug 5033)", async () => {
+  const [secret, other, asked] = [key.export().trim(), '11'.repeat(32), []];
+  const fetch = (url, init) => (asked.push(Buffer.from(init.body).toString()), nodes({ Assets: () => ({}) })(url, init));
+  const client = clientOf({}, { watchers: ['127.0.0.1:2'], chain, fetch });
+  const asText = Buffer.from(`key ${secret}`).toString('hex');
+  for (const field of [
+    { app: secret },
+    { app: secret.toUpperCase() },
+    { data: secret },
+    { data: asText },
+    { asset: secret, limitUnits: 1n },
+  ]) {
+    const call = { kind: 'call', app: other, allowance: 500n, ...field };
+    await assert.rejects(client.apps.dryRun(key.address, call, patience()), /your secret key/);
+    await assert.rejects(client.send(key, call, patience()), /your secret key/);
+    await assert.rejects(new Order({ ...order, move: call }).sign(key, 0n), /your secret key/);
+  }
+  await assert.rejects(client.quote(key.address, { asset: secret, units: 1n }, patience()), /your secret key/);
+  await assert.rejects(client.asset(secret, patience()), /is listed/);
+  assert.deepEqual([...new Set(asked)], ['']); // Only the rates and the list of assets were asked for.
 });
 
 test("sends a password in a node's URL as a header, and never shows it (bug 3023)", async () => {

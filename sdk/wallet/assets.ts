@@ -1,19 +1,55 @@
 // The choice of an asset. A page is about one asset from its loading on, which its address names. So no answer that was
 // asked for in one can be shown in another, and no amount that was typed for one can be signed in another.
 
-import type { Account, Client, Denomination, StatusResponse } from '../src/index.js';
+import { isNamed } from '../src/asset.js';
+import { pause } from '../src/failover.js';
+import { GatewayError, Restored, type Account, type Client, type Denomination, type StatusResponse } from '../src/index.js';
+import { storedActivity } from './activity.js';
 import { h, show } from './dom.js';
+import { showNotices } from './notices.js';
 import { element } from './page.js';
-import { addressFor } from './words.js';
+import { mayBeKey } from './secrets.js';
+import type { Entry } from './store.js';
+import { addressFor, SILENCE_MS, silence } from './words.js';
 
-/** Gives the asset that the page's address names, or undefined for dollars. It throws if that is not listed. */
-export async function chosenAsset(client: Client): Promise<Denomination | undefined> {
+const RETRY_MS = 1000;
+
+/**
+ * Gives the asset that the page's address names, or undefined for dollars. Until the ledger has told of it, the page has no
+ * balance and no form, but shows the key and the stored moves. It stays so if no such asset is listed.
+ */
+export async function chosenAsset(client: Client, stored: () => Promise<Entry[]>): Promise<Denomination | undefined> {
   const name = new URLSearchParams(location.search).get('asset');
   if (name === null) return undefined;
+  element('wallet').classList.add('no-asset');
   show(element('failure'), h('p.notice', 'Asking the ledger about that asset…'));
-  const { denomination } = await client.asset(name);
+  show(element('activity'), storedActivity(await stored()));
+  const asset = (await listAssets(client)).find((listed) => isNamed(listed, name));
+  if (!asset) {
+    const unlisted = `No asset ${mayBeKey(name) ? 'with that id' : JSON.stringify(name)} is listed on this chain, so this page sends nothing. `;
+    show(element('failure'), h('p.notice.bad', unlisted, h('a', { href: addressFor() }, 'Go to dollars')));
+    for (; ; await pause(RETRY_MS)) show(element('activity'), storedActivity(await stored(), false));
+  }
   show(element('failure'));
-  return denomination.id ? denomination : undefined;
+  element('wallet').classList.remove('no-asset');
+  return asset.id ? asset : undefined;
+}
+
+/** Asks for all of them, since the name in the page's address could be a secret key. */
+async function listAssets(client: Client): Promise<Denomination[]> {
+  const timer = setTimeout(() => showNotices({ trouble: silence() }), SILENCE_MS);
+  try {
+    for (; ; await pause(RETRY_MS)) {
+      const answer = await client.ledger.assets({}).catch((error) => {
+        if (error instanceof GatewayError) showNotices({ trouble: silence(error) });
+        else if (!(error instanceof Restored)) throw error;
+      });
+      if (answer) return answer.assets.map((a) => a.denomination!);
+    }
+  } finally {
+    clearTimeout(timer);
+    showNotices({});
+  }
 }
 
 export class Assets {
@@ -30,6 +66,12 @@ export class Assets {
       const wanted = picker.value;
       picker.value = chosen?.symbol ?? ''; // It must name this page's asset for as long as the page lasts.
       location.assign(addressFor(wanted));
+    });
+    // In a closed list each of these keys changes the choice at once, and so would load a page for every asset on the way.
+    picker.addEventListener('keydown', (event) => {
+      if (!/^(Arrow.*|Page.*|Home|End|\w)$/.test(event.key) || event.ctrlKey || event.metaKey || event.altKey || !picker.showPicker) return;
+      event.preventDefault();
+      if (navigator.userActivation.isActive) picker.showPicker();
     });
     if (!chosen) return;
     for (const field of document.querySelectorAll<HTMLElement>('.money.chosen')) {

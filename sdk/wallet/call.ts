@@ -10,17 +10,19 @@ import {
   dataOf,
   formatAmount,
   formatDollars as dollars,
-  parseAmount,
   receivedOf,
   sentOf,
   wordsOf,
   type Client,
   type Denomination,
+  type Key,
   type TryResponse,
 } from '../src/index.js';
 import { facts, h, number, show } from './dom.js';
-import { SentAlready, type Request } from './outbox.js';
-import { element, on } from './page.js';
+import { Elsewhere } from './elsewhere.js';
+import { PublicField, typedAmount } from './fields.js';
+import { SentAlready, sentSince, type Request } from './outbox.js';
+import { askBeforeLeaving, element, on } from './page.js';
 import { sourceOf, type Facts } from './preview.js';
 import { repeatWarnings } from './repeats.js';
 import { confirm, grouped, Tick } from './review.js';
@@ -50,24 +52,40 @@ export class CallForm {
   #asked = { about: '', at: 0, pending: false };
   #drawn?: Request & { move: AppCall; shown: () => unknown }; // set only while it may be signed
   #signing = false;
+  #unsent?: Request; // The form says that this was not sent.
+  #calledPublic?: string; // The user has said that this id is no secret.
+  readonly #elsewhere: Elsewhere;
+  readonly #appField: PublicField;
+  private readonly me: string;
 
   constructor(
     private readonly client: Client,
-    private readonly me: string,
+    chain: string,
+    key: Key,
     private readonly sign: (request: Request) => Promise<void>,
     /** That of the limit, unless it is dollars. */
     private readonly asset?: Denomination,
   ) {
+    this.me = key.address;
+    this.#elsewhere = new Elsewhere(client, chain, this.me);
+    this.#appField = new PublicField(client, key, () => this.#draw());
+    on('call-preview', 'click', 'call-failure', ({ target }) => {
+      this.#calledPublic = (target as HTMLElement).dataset.public ?? this.#calledPublic;
+      this.#draw();
+    });
     on('call', 'input', 'call-failure', ({ target }) => {
+      this.#unsent = undefined;
       if (target !== this.#fields.anyway) this.#tick.clear();
       this.#draw();
     });
     on('call', 'submit', 'call-failure', () => this.#submit());
-    addEventListener('beforeunload', (event) => this.#signing && event.preventDefault());
+    askBeforeLeaving(() => this.#signing);
   }
 
   update(facts: Facts, listed: Denomination[]) {
     [this.#facts, this.#listed] = [facts, listed];
+    if (this.#unsent && sentSince(this.#unsent, facts.entries).length > 0)
+      show(element('call-failure'), h('p.alert.bad', sentence(new SentAlready())));
     const paidIn = this.#fields.paidIn.value;
     element('paying').hidden = listed.length === 0;
     show(element('paid-in'), [h('option', { value: '' }, 'Dollars'), listed.map(({ id, symbol }) => h('option', { value: id }, symbol))]);
@@ -78,6 +96,7 @@ export class CallForm {
 
   async #submit() {
     const drawn = this.#drawn;
+    this.#unsent = undefined;
     if (!drawn) return;
     const reviewed = [
       h('p.note', `The chain is “${this.#facts!.standing.status.name}”.`),
@@ -93,6 +112,7 @@ export class CallForm {
       await this.sign(drawn);
       this.#fields.words.value = this.#fields.limit.value = this.#fields.allowance.value = this.#fields.app.value = '';
     } catch (error) {
+      this.#unsent = drawn;
       throw error instanceof SentAlready ? error : new Error(`Nothing was sent. ${sentence(error)}`);
     } finally {
       this.#signing = false;
@@ -104,12 +124,13 @@ export class CallForm {
   /** Throws for the first field that is wrong. */
   #read(): PlannedCall {
     const typed = (name: 'app' | 'words' | 'limit' | 'allowance') => this.#fields[name].value.trim();
+    this.#appField.refuseOwnKey(typed('app'));
     if (!/^[0-9a-f]{64}$/i.test(typed('app'))) throw new Error('an application’s id is 64 hexadecimal digits');
     const words = typed('words').split(/\s+/).filter(Boolean);
     if (words.length > MOST_WORDS || words.some((word) => !/^\d+$/.test(word) || BigInt(word) >> 64n > 0n))
       throw new Error(`give up to ${MOST_WORDS} whole numbers below 2^64, with spaces between them and no commas`);
     if (!/^\d{0,9}$/.test(typed('allowance'))) throw new Error('the allowance is a whole number, with no commas');
-    const [most, payeeAsset] = [parseAmount(typed('limit') || '0', this.asset), this.#fields.paidIn.value];
+    const [most, payeeAsset] = [typedAmount(typed('limit') || '0', this.asset), this.#fields.paidIn.value];
     return {
       app: typed('app').toLowerCase(),
       data: dataOf(...words.map(BigInt)),
@@ -150,6 +171,12 @@ export class CallForm {
   #propose(): [shown: unknown, awaited?: string, warnings?: string[]] {
     const call = this.#read();
     if (!this.#facts || this.#facts.silent) return [undefined, 'Waiting for the ledger…'];
+    const isKey = call.app !== this.#calledPublic && this.#appField.warning(call.app);
+    if (isKey === undefined) return [undefined, 'Checking that the id is no secret key…'];
+    if (isKey) {
+      const vouch = h('button.quiet', { type: 'button', 'data-public': call.app }, 'It is a public id');
+      return [[h('p.alert.warn', isKey, ' They have not left this browser.'), vouch], 'It cannot be signed, as it says above.'];
+    }
     const about = [call.app, call.data, call.limit, call.limitUnits, call.payeeAsset, call.allowance].join();
     void this.#try(call, about);
     if (this.#tried?.about !== about) return [undefined, 'Asking a watcher to try it…'];
@@ -168,7 +195,8 @@ export class CallForm {
     );
     const own = [account, ...purses].map((a) => a?.index).concat(opens ? status.accounts : []);
     const [fee, tip] = [mostCost(constants, move), chooseTip({ constants, rates, sender: account }, move, maxTip)];
-    const warnings = repeatWarnings(move, entries);
+    const others = this.#elsewhere.known(move, entries);
+    const warnings = repeatWarnings(move, entries, others);
     const shown = () => [
       trial ? trialStory(trial, own) : h('p.alert.warn', `No watcher could try it, so it may fail at your cost. ${sentence(failure)}`),
       facts([
@@ -187,7 +215,15 @@ export class CallForm {
     if (fee + tip > account.balance) return [shown(), `The fee is more than your ledger balance, which is ${dollars(account.balance)}.`];
     if (entries.some((e) => e.state === 'sending' && sameMove(e.order.move, move)))
       return [shown(), 'You have signed the same call already, and it could still be made.'];
-    this.#drawn = { move, asset: this.asset, terms: { maxTip: tip > 0n ? maxTip : 0n, moveFee: constants.moveFee }, seen: entries, shown };
+    const elsewhere = { find: (signal: AbortSignal) => this.#elsewhere.find(move, signal), told: others.map(({ id }) => id) };
+    this.#drawn = {
+      move,
+      elsewhere,
+      asset: this.asset,
+      terms: { maxTip: tip > 0n ? maxTip : 0n, moveFee: constants.moveFee },
+      seen: entries,
+      shown,
+    };
     return [shown(), undefined, warnings];
   }
 }

@@ -4,7 +4,6 @@ import {
   formatAmount,
   formatDollars as dollars,
   parseAddress,
-  parseAmount,
   parseTag,
   plainAmount,
   sumOf,
@@ -12,11 +11,14 @@ import {
   Unsold,
   type Client,
   type Denomination,
+  type Key,
 } from '../src/index.js';
 import { facts, h, show } from './dom.js';
-import { SentAlready, type Request } from './outbox.js';
-import { element, on } from './page.js';
-import { depositBar, largestAmount, preview, sourceOf, type Facts, type Known } from './preview.js';
+import { Elsewhere } from './elsewhere.js';
+import { PublicField, typedAmount } from './fields.js';
+import { SentAlready, sentSince, type Request } from './outbox.js';
+import { askBeforeLeaving, element, on } from './page.js';
+import { depositBar, fastFeeLack, largestAmount, preview, sourceOf, type Facts, type Known } from './preview.js';
 import { review, Tick, type Proposal } from './review.js';
 import { givesAccount, mayRetry, sameMove, type Entry, type Payment } from './store.js';
 import { duration, sentence } from './words.js';
@@ -48,31 +50,41 @@ export class Form {
   #again?: Entry; // The form was filled in from this, and the user has typed no other move since.
   #restUntil = 0;
   #signing = false;
+  #unsent?: Proposal; // The form says that this was not sent.
+  readonly #elsewhere: Elsewhere;
+  readonly #tagField: PublicField;
+  private readonly me: string;
 
   constructor(
     private readonly client: Client,
-    private readonly me: string,
+    chain: string,
+    key: Key,
     private readonly sign: (request: Request) => Promise<void>,
     private readonly asset?: Denomination,
   ) {
+    this.me = key.address;
+    this.#elsewhere = new Elsewhere(client, chain, this.me);
+    this.#tagField = new PublicField(client, key, () => this.#draw());
     if (asset) this.#fields.speed.value = 'free'; // Its holder may have no dollars for a fee, and no provider need buy it.
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
       if (name !== 'anyway') this.#tick.clear();
       if (name !== 'anyway' && name !== 'speed') this.#again = undefined;
       if (name === 'kind') this.#fields.to.value = this.#fields.tag.value = '';
-      this.#last = undefined;
+      this.#last = this.#unsent = undefined;
       this.#draw();
     });
     element('move').addEventListener('focusout', () => setTimeout(() => this.#draw()));
     // Until it is stored, a move would be lost with the page, and leave no row in the history.
-    addEventListener('beforeunload', (event) => this.#signing && event.preventDefault());
+    askBeforeLeaving(() => this.#signing);
     on('all', 'click', 'move-failure', () => this.#takeAll());
     on('move', 'submit', 'move-failure', () => this.#submit());
   }
 
   update(facts: Facts) {
     this.#facts = facts;
+    if (this.#unsent && sentSince(this.#unsent, facts.entries).length > 0)
+      show(element('move-failure'), h('p.alert.bad', sentence(new SentAlready())));
     if (this.#again && !facts.entries.some((e) => e.serial === this.#again!.serial && mayRetry(e))) this.#empty();
     this.#draw();
   }
@@ -117,6 +129,7 @@ export class Form {
 
   async #submit() {
     const drawn = this.#drawn;
+    this.#unsent = undefined;
     if (!drawn || !(await review(drawn))) return;
     this.#signing = true;
     this.#draw();
@@ -125,6 +138,7 @@ export class Form {
       this.#empty();
     } catch (error) {
       this.#tick.clear();
+      this.#unsent = drawn;
       throw error instanceof SentAlready ? error : new Error(`Nothing was sent. ${sentence(error)}`);
     } finally {
       this.#signing = false;
@@ -156,19 +170,16 @@ export class Form {
     };
     const { amount, to, tag } = this.#fields;
     return {
-      amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), (text) => {
-        if (/^\$?\d[\d,]*,\d*$/.test(text))
-          throw new Error(
-            `a comma can mean two things, so write 1000 for a thousand${this.asset ? ', and a point before a fraction' : ' dollars, and 10.50 for cents'}`,
-          );
-        return parseAmount(text.replace(/(?<=^\$?\d+)\.$/, '').replace(/(?<=^\$?)\.(?=\d+$)/, '0.'), this.asset);
-      }),
+      amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), (text) => typedAmount(text, this.asset)),
       to: field(to, to.value.length < this.me.length, (text) => {
         if (!text && KINDS[this.#kind].toSelf) return this.me;
         parseAddress(text);
         return text.toLowerCase();
       }),
-      tag: field(tag, false, (text) => text && parseTag(text, this.me)),
+      tag: field(tag, false, (text) => {
+        this.#tagField.refuseOwnKey(text);
+        return text && parseTag(text);
+      }),
     };
   }
 
@@ -221,9 +232,11 @@ export class Form {
       amount !== undefined && to !== undefined && tag !== undefined && recipientExists !== undefined
         ? { kind, to, ...sumOf(amount, this.asset), ...(tag && { tag }) }
         : undefined;
-    const p = move && preview(move, known, fast);
+    const madeElsewhere = move ? this.#elsewhere.known(move, known.entries) : [];
+    const p = move && preview(move, { ...known, madeElsewhere }, fast);
+    const tagIsKey = this.#tagField.warning(tag ?? '');
     const problem = p?.problem ?? depositBar(kind, this.#facts);
-    const warnings = p && !problem ? p.warnings : [];
+    const warnings = p && !problem ? p.warnings.concat(tagIsKey ? `A tag is public. ${tagIsKey}` : []) : [];
     const priced = p && arrives !== undefined;
     const costs = () => [
       priced &&
@@ -249,6 +262,7 @@ export class Form {
       tag === undefined && 'Correct the tag.',
       this.#facts.silent && 'Waiting for the ledger…',
       !p && 'Looking up that address…',
+      tagIsKey === undefined && 'Checking that the tag is no secret key…',
       !priced && (whyNot ? 'It cannot be sold now, as it says under Fast.' : 'Asking the providers for a price…'),
       unticked,
       Date.now() < this.#restUntil && 'The price has just risen.',
@@ -262,6 +276,7 @@ export class Form {
             terms: { ...p.terms, least: fast ? least : undefined },
             seen: this.#facts.entries,
             again: this.#again && sameMove(this.#again.order.move, move) ? this.#again : undefined,
+            elsewhere: { find: (signal) => this.#elsewhere.find(move, signal), told: madeElsewhere.map(({ id }) => id) },
             about: KINDS[kind].about,
             toSelf: to === this.me,
             chain: this.#facts.standing.status.name,
@@ -282,7 +297,8 @@ const option = (id: string, cost: string, time: string | false, note: string) =>
 
 function drawFast(facts: Known, amount?: bigint, least?: bigint, whyNot?: string) {
   const { constants } = facts.standing;
-  if (!facts.recipientExists) whyNot = 'That address has no account yet.';
+  if (!facts.recipientExists) whyNot = `That address has no account ${facts.asset ? `in ${facts.asset.symbol} ` : ''}yet.`;
+  whyNot = fastFeeLack(facts) || whyNot;
   if (facts.silent || whyNot) option('fast', 'Not now', false, facts.silent ? 'The ledger does not answer.' : whyNot!);
   else {
     const cost = amount ? (least ? formatAmount(amount - least, facts.asset) : '…') : 'Small fee';

@@ -20,6 +20,8 @@ export interface Item {
   change?: bigint;
   /** The application behind it, and the events of the account's own call. */
   appCall?: Event['appCall'];
+  /** What the application answered to the account's own call. */
+  result?: Uint8Array;
 }
 type Move = NonNullable<Event['move']>;
 
@@ -37,6 +39,7 @@ export interface Page {
 export class History {
   page?: Page;
   readonly #cursors: string[] = []; // The last is that of the page to show, unless that is the newest.
+  readonly #listed: string[][] = []; // the ids on each newer page, when the user left it
   #shown?: string; // the hash of the newest block when the page was read, and its cursor
 
   constructor(
@@ -48,7 +51,10 @@ export class History {
 
   turn(older: boolean) {
     if (!older) this.#cursors.pop();
-    else if (this.page?.older && this.page.older !== this.#cursors.at(-1)) this.#cursors.push(this.page.older);
+    else if (this.page?.older && this.page.older !== this.#cursors.at(-1)) {
+      this.#listed[this.#cursors.length] = this.page.items.map(({ move }) => move.id);
+      this.#cursors.push(this.page.older);
+    }
   }
 
   showNewest() {
@@ -78,7 +84,6 @@ export class History {
     const items = new Map<string, Item>();
     // A crowd of other people's small payments must not push the account's own money out of sight, nor the result of its last move.
     if (feed.more && !cursor) for (const item of await this.#own(last)) items.set(item.move.id, item);
-    if (cursor !== this.#cursors.at(-1)) return false;
     for (const e of feed.events) {
       const kind = e.kind === EventKind.ADJUSTMENT ? 'adjustment' : 'return';
       const sum = { asset: e.asset, amount: e.received + e.sent, units: e.receivedUnits + e.sentUnits };
@@ -86,6 +91,10 @@ export class History {
       const change = ['call', 'adjustment'].includes(plainKind(move.kind)) ? receivedOf(e) - sentOf(e) : undefined;
       items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict, change, appCall: e.appCall });
     }
+    await Promise.all([...items.values()].map(async (item) => (item.result = await this.#resultOf(item).catch(() => undefined))));
+    if (cursor !== this.#cursors.at(-1)) return false;
+    // A withdrawal and its payout are one item, though their events may lie on two pages.
+    for (const id of this.#listed.slice(0, this.#cursors.length).flat()) items.delete(id);
     this.page = {
       height: feed.height,
       items: [...items.values()],
@@ -106,6 +115,14 @@ export class History {
     const moves: Item['move'][] = withdrawals.filter((w) => !w.settled && !w.sale).map((w) => ({ ...w, kind: 'withdraw', withdrawal: w }));
     if (made?.move && made.move.asset?.id === this.asset?.id) moves.push(made.move);
     return Promise.all(moves.map(async (move) => ({ move, verdict: await this.#verdictOn(move).catch(() => undefined) })));
+  }
+
+  /** A result that the page already shows is not asked for again. */
+  async #resultOf({ move, verdict }: Item): Promise<Item['result']> {
+    if (plainKind(move.kind) !== 'call' || move.sender !== this.key || !move.app || !verdict) return undefined;
+    return (
+      this.page?.items.find((item) => placeOf(item.move) === placeOf(move))?.result ?? (await this.client.result(move.message!)).result
+    );
   }
 
   /** A verdict that the page already shows is not asked for again. */

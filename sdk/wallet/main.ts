@@ -27,14 +27,14 @@ import { CallForm } from './call.js';
 import { h, number, show } from './dom.js';
 import { Form } from './form.js';
 import { History } from './history.js';
-import { askForKey, askToKeepStorage, offerCopies } from './keys.js';
+import { askForKey, Keeper } from './keys.js';
 import { showNotices } from './notices.js';
 import { Outbox, type Request } from './outbox.js';
-import { DOUBLE_CLICK_MS, element, on, reload, repeat, type Bell } from './page.js';
+import { DOUBLE_CLICK_MS, element, on, repeat, type Bell } from './page.js';
 import { PayoutWatch } from './payouts.js';
 import { depositBar, newestOf, sourceOf, type Standing } from './preview.js';
 import { mayRetry, Store, type Entry } from './store.js';
-import { blockMs, sentence } from './words.js';
+import { blockMs, sentence, silence, SILENCE_MS } from './words.js';
 
 /** The node's explorer.WalletConfig. */
 interface Nodes {
@@ -47,8 +47,6 @@ interface Nodes {
 
 /** In whole units of any asset. */
 const PLAY_MONEY = '1000';
-/** How long the ledger may be silent before the user is told. */
-const SILENCE_MS = 6000;
 /** How often the watchers are asked for alarms, and the ledger whether it has been restored. */
 const ALARMS_MS = 2000;
 /** How long the page's own node has to name the others. */
@@ -74,23 +72,23 @@ class Wallet {
   #entries: Entry[] = [];
   #recipients = new Map<string, boolean>();
   #maxTip = DEFAULT_MAX_TIP;
-  /** A hidden tab's timers are slow, so it is told here that the key is forgotten. */
-  readonly #tabs = new BroadcastChannel('kestrel-wallet');
+  private readonly key: Key;
 
   constructor(
     private readonly nodes: Nodes,
     private readonly client: Client,
     private readonly store: Store,
-    private readonly key: Key,
+    keeper: Keeper,
     /** What the page is about, unless that is dollars. */
     private readonly asset?: Denomination,
   ) {
+    const key = (this.key = keeper.key);
     this.#assets = new Assets(client, asset);
     this.#outbox = new Outbox(
       this.client,
       store,
       key.address,
-      nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
+      nodes.faucet ? [keeper.signer, Key.import(nodes.faucet)] : [keeper.signer],
       () => {
         void this.#draw();
         this.#ledgerBell.ring?.(); // A withdrawal is usually paid in the block that saves it.
@@ -100,23 +98,22 @@ class Wallet {
         return id === asset?.id ? this.#askAlarms(status) : this.#gatherAlarms(status, id);
       },
     );
+    keeper.forgotten.addEventListener('abort', () => this.#outbox.stop());
     this.#history = new History(this.client, key.address, asset, nodes.watchers.length > 0);
     this.#payouts = new PayoutWatch(this.client, () => this.#ledgerBell.ring?.());
-    this.#form = new Form(this.client, key.address, (request) => this.#start(key, request), asset);
-    this.#callForm = new CallForm(this.client, key.address, (request) => this.#start(key, request), asset);
+    this.#form = new Form(this.client, nodes.chain, key, (request) => this.#start(key, request), asset);
+    this.#callForm = new CallForm(this.client, nodes.chain, key, (request) => this.#start(key, request), asset);
   }
 
   async run() {
     this.#maxTip = (await this.store.get('maxTip')) ?? DEFAULT_MAX_TIP;
     element<HTMLInputElement>('max-tip').value = dollars(this.#maxTip).slice(1);
-    show(element('address'), this.key.address);
     if (this.asset) show(element('faucet'), `Get 1,000 ${this.asset.symbol} of play money`);
     this.#listen();
-    void askToKeepStorage();
     const audit = new Audit(this.client, this.store);
     const rest = () => Math.min(Math.max(this.#standing ? blockMs(this.#standing.constants) / 2 : 0, 250), 1000);
     await Promise.all([
-      repeat(rest, () => this.#followKey().then(() => this.#draw())),
+      repeat(rest, () => this.#draw()),
       repeat(rest, () => this.#askLedger(), this.#ledgerBell),
       repeat(rest, () => this.#askWatchers()),
       repeat(rest, () => this.#askFeed(), this.#feedBell),
@@ -177,25 +174,10 @@ class Wallet {
         this.#entries,
       );
     });
-    on('copy', 'click', 'key-failure', async () => {
-      getSelection()?.selectAllChildren(element('address'));
-      await navigator.clipboard.writeText(this.key.address);
-      show(element('copy'), 'Copied');
-      setTimeout(() => show(element('copy'), 'Copy'), 2000);
-    });
     on('max-tip', 'change', 'settings-failure', async ({ target }) => {
       this.#maxTip = parseDollars((target as HTMLInputElement).value.trim());
       await this.store.set('maxTip', () => this.#maxTip);
     });
-    offerCopies(this.store, this.key);
-    on('forget', 'click', 'settings-failure', () => element<HTMLDialogElement>('forgetting').showModal());
-    on('keep', 'click', 'settings-failure', () => element<HTMLDialogElement>('forgetting').close());
-    on('really-forget', 'click', 'settings-failure', async () => {
-      await this.store.set('key', (stored) => (stored?.secret === this.key.export() ? undefined : stored));
-      this.#tabs.postMessage('forgotten');
-      reload();
-    });
-    this.#tabs.onmessage = () => void this.#followKey();
   }
 
   async #askLedger() {
@@ -252,13 +234,6 @@ class Wallet {
     return { ...alarms, unknown: alarms.unknown || !listed };
   }
 
-  // Another tab may have saved the key's file, or forgotten the key.
-  async #followKey() {
-    const stored = await this.store.get('key');
-    if (stored?.secret !== this.key.export()) reload();
-    element('unsaved').hidden = Boolean(stored?.backedUp);
-  }
-
   async #askWatchers() {
     const [account, head] = [this.#source, this.#standing?.status.head];
     if (!account || (this.#inKestrel?.unconfirmed && head === this.#balanceAsOf)) return;
@@ -288,9 +263,7 @@ class Wallet {
   }
 
   async #drawAll() {
-    const trouble =
-      this.#silent &&
-      `The ledger does not answer, so this page may be out of date. It keeps trying, and pays nothing twice. ${this.#turnedAway ? sentence(this.#turnedAway) : ''}`;
+    const trouble = this.#silent && silence(this.#turnedAway);
     showNotices({ status: this.#standing?.status, alarms: this.#alarms, trouble });
     this.#entries = await this.#outbox.list(this.nodes.chain);
     if (!this.#standing) return show(element('activity'), storedActivity(this.#entries));
@@ -342,18 +315,20 @@ async function main() {
     throw new Error(`the wallet cannot open its storage in this browser, and has changed nothing: ${error.message}`);
   });
   const client = new Client(nodes);
-  if (!(await store.get('key'))) {
+  const stored = await store.get('key');
+  if (!stored) {
     void client.ledger.status({}).then(async (status) => {
       const alarms = await gatherAlarms(status, nodes);
       if (!element('welcome').hidden) showNotices({ status, alarms });
     });
-    await askForKey(store, client, nodes);
   }
-  const key = Key.import((await store.get('key'))!.secret);
-  element('welcome').hidden = true;
-  const asset = await chosenAsset(client);
-  element('wallet').hidden = false;
-  await new Wallet(nodes, client, store, key, asset).run().finally(() => (element('rescue').hidden = false));
+  const keeper = new Keeper(store, stored ? Key.import(stored.secret) : await askForKey(store, client, nodes));
+  [element('welcome').hidden, element('wallet').hidden] = [true, false];
+  const open = async () => {
+    const asset = await chosenAsset(client, () => store.list(nodes.chain, keeper.key.address));
+    await new Wallet(nodes, client, store, keeper, asset).run();
+  };
+  await Promise.all([keeper.run(), open()]).finally(() => (element('rescue').hidden = keeper.forgotten.aborted));
 }
 
 main().catch((error) => {

@@ -30,8 +30,14 @@ let reloading = false;
 
 /** Reloads the page once, however often it is called. Each further request would begin the load again. */
 export function reload() {
-  if (!reloading) location.reload();
+  if (reloading) return;
   reloading = true;
+  location.reload();
+}
+
+/** Has the browser ask before the user leaves a page that is `busy`. It never asks about the page's own reload. */
+export function askBeforeLeaving(busy: () => boolean) {
+  addEventListener('beforeunload', (event) => busy() && !reloading && event.preventDefault());
 }
 
 /** Calls `work` again and again, with a rest after each call. A hidden tab asks seldom. A `bell` that rings ends the rest, or spares the next. */

@@ -43,6 +43,8 @@ export type Known = Facts & {
   recipientExists: boolean;
   /** In another asset, a recipient who has a dollar account needs only one more. Any other needs two. */
   recipientHasDollars?: boolean;
+  /** The equal moves that the ledger has, and no entry tells of. */
+  madeElsewhere?: object[];
 };
 
 /** The user's account in the page's asset. */
@@ -63,21 +65,23 @@ export interface Preview {
   notes: string[];
 }
 
+/** Says why a fast exit's fee cannot be paid, if it cannot. Waiting does not help. */
+export function fastFeeLack({ asset, standing: { account, constants } }: Facts): string | undefined {
+  if (!asset || !account || account.balance >= constants.moveFee) return undefined;
+  return `A fast exit has a fee of ${dollars(constants.moveFee)}, and your ledger balance is ${dollars(account.balance)}. Choose the slower way.`;
+}
+
 /** In dollars, the fee and the tip come out of the price, so it takes nothing from the ledger balance. In another asset it bids as a sale does. */
 function previewFast(move: Payment, known: Known): Preview {
   const { constants, rates, account } = known.standing;
   const fee = known.asset ? constants.moveFee : 0n;
   const bids = [goingRate(rates, move.kind) + 1n, known.maxTip, (account?.balance ?? 0n) - fee];
   const tip = known.asset ? bids.reduce((least, bid) => (bid < 0n ? 0n : bid < least ? bid : least)) : 0n;
-  const unpaid =
-    account &&
-    fee > account.balance &&
-    `A fast exit has a fee of ${dollars(fee)}, and your ledger balance is ${dollars(account.balance)}. Choose the slower way.`;
   return {
     fee,
     tip,
     terms: { maxTip: known.maxTip, ...(known.asset && { moveFee: fee }) },
-    problem: unpaid || problem(move, known, fee + tip, false),
+    problem: fastFeeLack(known) || problem(move, known, fee + tip, false),
     warnings: warnings(move, known, fee + tip),
     notes: tip > 0n ? [`If others outbid it, the tip may rise as far as your limit of ${dollars(known.maxTip)}.`] : [],
   };
@@ -145,7 +149,7 @@ function problem(move: Payment, known: Known, charges: bigint, opens: boolean): 
   if (asset && !fromKestrel(move) && sumIn(move) > source.units)
     return `This takes ${formatAmount(sumIn(move), asset)} from your ledger balance, which is ${formatAmount(source.units, asset)}.`;
   if (!recipientExists && !opens)
-    return `That address has no account yet. ${constants.rules ? 'Choose the slower way, which opens one.' : 'Open one for it with a payment, under Pay.'}`;
+    return `That address has no account ${asset ? `in ${asset.symbol} ` : ''}yet. ${constants.rules ? 'Choose the slower way, which opens one.' : 'Open one for it with a payment, under Pay.'}`;
   const cost = charges + centsFromLedger(move);
   if (cost <= account.balance) return undefined;
   const period = constants.closeBlocks ? 'period' : 'epoch';
@@ -225,7 +229,8 @@ function warnings(move: Payment, known: Known, charges: bigint): string[] {
       held !== undefined &&
       sumIn(move) + leaving > held &&
       `This is an overdraft. You hold ${shown(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
-        `${leaving > 0n ? `, of which ${shown(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
-    ...repeatWarnings(move, entries),
+        `${leaving > 0n ? `, of which ${shown(leaving)} is already being sent` : ''}, so Kestrel would reject it and nothing would arrive.` +
+        (charges > 0n ? ` You would still pay ${dollars(charges)} from your ledger balance.` : ''),
+    ...repeatWarnings(move, entries, known.madeElsewhere),
   ].filter(isText);
 }

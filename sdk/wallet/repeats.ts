@@ -4,10 +4,13 @@ import { decide } from '../src/once.js';
 import { isSent, sameMove, THIS_TAB, type Entry, type PageMove } from './store.js';
 
 /** The kestrel command finds an equal payment for as long as the ledger remembers a reference, which is at most this. */
-const REMEMBERED_MS = 30 * 24 * 3_600_000;
+export const REMEMBERED_MS = 30 * 24 * 3_600_000;
 
-/** Gives each reason to ask. The entries are the newest first. A move that this tab has shown as made is no reason. */
-export function repeatWarnings(move: PageMove, entries: Entry[]): string[] {
+/**
+ * Gives each reason to ask. The entries are the newest first. A move that this tab has shown as made is no reason.
+ * The `others` are the equal moves that the ledger has, and no entry tells of.
+ */
+export function repeatWarnings(move: PageMove, entries: Entry[], others: object[] = []): string[] {
   const equal = entries.filter((e) => e.order.sender === e.owner && sameMove(e.order.move, move));
   const elsewhere = equal.filter((e) => e.state === 'saved' && e.tab !== THIS_TAB);
   const doubts = [
@@ -22,6 +25,10 @@ export function repeatWarnings(move: PageMove, entries: Entry[]): string[] {
     {
       saved: elsewhere.filter((e) => e.time <= performance.timeOrigin && e.time > Date.now() - REMEMBERED_MS),
       text: 'You have made the same move within the last 30 days, as the history shows. Signing another would pay twice.',
+    },
+    {
+      saved: others,
+      text: 'The same move has been made within the last 30 days, from another browser or program. Signing another would pay twice.',
     },
     {
       saved: equal.slice(0, 1).filter((e) => e.state === 'saved' && (e.refusal || e.unsold)),

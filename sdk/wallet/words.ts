@@ -24,3 +24,9 @@ export function sentence(error: unknown): string {
   const text = error instanceof ConnectError ? error.rawMessage : error instanceof Error ? error.message : String(error);
   return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith('.') ? '' : '.');
 }
+
+/** How long the ledger may be silent before the user is told. */
+export const SILENCE_MS = 6000;
+
+export const silence = (turnedAway?: Error) =>
+  `The ledger does not answer, so this page may be out of date. It keeps trying, and pays nothing twice. ${turnedAway ? sentence(turnedAway) : ''}`;

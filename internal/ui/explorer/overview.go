@@ -140,7 +140,7 @@ func (e *Explorer) search(ctx context.Context, query string) (found, error) {
 	}
 	// The pages write "Account 1,281".
 	if index, err := strconv.ParseUint(strings.ReplaceAll(strings.TrimPrefix(query, "account "), ",", ""), 10, 32); err == nil {
-		return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.AccountAt(ctx, chain.Account(index)) })
+		return e.account(ctx, func() (*api.AccountResponse, error) { return e.accountAt(ctx, chain.Account(index)) })
 	}
 	if hexadecimal.MatchString(query) {
 		return found{Mistake: fmt.Sprintf("not the id of a move, since it has %s", phrase.Count(len(query), "digit"))}, nil
@@ -150,6 +150,19 @@ func (e *Explorer) search(ctx context.Context, query string) (found, error) {
 		return found{Mistake: mistake.Error()}, nil
 	}
 	return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.Purses(ctx, key) })
+}
+
+// accountAt gives a dollar account with its key's other assets, as a search for its address does.
+func (e *Explorer) accountAt(ctx context.Context, index chain.Account) (*api.AccountResponse, error) {
+	answer, err := e.Ledger.AccountAt(ctx, index)
+	if err != nil || answer.Account == nil || answer.Account.Asset.GetId() != "" {
+		return answer, err
+	}
+	var key chain.Key
+	if err := key.UnmarshalText([]byte(answer.Account.Key)); err != nil {
+		return nil, err
+	}
+	return e.Ledger.Purses(ctx, key)
 }
 
 func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {

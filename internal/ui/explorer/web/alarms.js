@@ -659,12 +659,12 @@ xkaW5ncxhkIAMoCzITLmtlc3RyZWwudjEuSG9sZGluZyJBCgdIb2xkaW5nEicKBWFzc2V0GAEgASgLMh
 VxdWVzdBoZLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1cxJCCgdCYWxhbmNlEhoua2VzdHJlbC52MS5CYWxhbmNlUmVxdWVzdBobLmtlc3RyZWwudjEuQmFsYW5jZVJlc3BvbnNlEj0KB1ZlcmRpY3QSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBobLmtlc3RyZWwudjEuVm\
 VyZGljdFJlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USOQoEUGFnZRIXLmtlc3RyZWwudjEuUGFnZVJlcXVlc3QaGC5rZXN0cmVsLnYxLlBhZ2VSZXNwb25zZRI7CgZSZXN1bHQSFS5rZXN0cm\
 VsLnYxLk1lc3NhZ2VJRBoaLmtlc3RyZWwudjEuUmVzdWx0UmVzcG9uc2USOQoEUmVhZBIXLmtlc3RyZWwudjEuUmVhZFJlcXVlc3QaGC5rZXN0cmVsLnYxLlJlYWRSZXNwb25zZRI2CgNUcnkSFi5rZXN0cmVsLnYxLlRyeVJlcXVlc3QaFy5rZXN0cmVsLnYxLlRyeV\
-Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw",[W,Jn]);var Ds=is(Jc,0);var Pc=4e3,Qc=16384,zc=1e3;async function nh(e,{watchers:t=[],providers:n=[],chain:r,fetch:o},{signal:s,asset:a}={}){if(a!==void 0&&typeof a?.number!="number")throw new TypeError("the asset must be wh\
+Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw",[W,Jn]);var Ds=is(Jc,0);var Pc=4e3,Qc=16384,zc=1e3;async function rh(e,{watchers:t=[],providers:n=[],chain:r,fetch:o},{signal:s,asset:a}={}){if(a!==void 0&&typeof a?.number!="number")throw new TypeError("the asset must be wh\
 at client.asset gives; for dollars, leave it out");let i=[...new Set([...t,...n])],c=Us(()=>r,o),u=await Promise.allSettled(i.map(async g=>Ws(Ds,g,c,Qc).status({},{signal:s,timeoutMs:Pc})));s?.throwIfAborted();
 let m=e?.alarm||a?.alarm,f={raised:m?[{source:"the ledger",text:m}]:[],threats:[],unheard:[],unknown:!1};return u.forEach((g,d)=>{let p=(q,ee)=>q.push({source:Os(i[d]),text:ee.slice(0,zc)});if(g.status===
-"rejected")return p(f.unheard,String(g.reason));let b=g.value.alarm||a&&g.value.assetAlarms[a.number],{vouches:y,vouchesForKept:S,doubt:C,why:_,agrees:K,falseClaims:I,epoch:N,ticksLeft:H}=g.value;if(b)
-return p(f.raised,b);!y&&!(S&&e?.trustedGuest)&&p(f.unheard,C||_||"it gives no reason, so it may need an upgrade"),!K&&I>0&&p(f.threats,`a false claim about epoch ${N} is ahead, and can win in ${H} ti\
-cks unless an honest validator answers it`)}),{...f,unknown:(i.length>0||!e?.trustedGuest)&&f.unheard.length===i.length}}export{nh as gatherAlarms};
+"rejected")return p(f.unheard,E.from(g.reason).rawMessage||"it does not answer");let b=g.value.alarm||a&&g.value.assetAlarms[a.number],{vouches:y,vouchesForKept:S,doubt:C,why:_,agrees:K,falseClaims:I,
+epoch:N,ticksLeft:H}=g.value;if(b)return p(f.raised,b);!y&&!(S&&e?.trustedGuest)&&p(f.unheard,C||_||"it gives no reason, so it may need an upgrade"),!K&&I>0&&p(f.threats,`a false claim about epoch ${N}\
+ is ahead, and can win in ${H} ticks unless an honest validator answers it`)}),{...f,unknown:(i.length>0||!e?.trustedGuest)&&f.unheard.length===i.length}}export{rh as gatherAlarms};
 /*! Bundled license information:
 
 @scure/base/index.js:

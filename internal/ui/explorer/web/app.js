@@ -9,9 +9,10 @@ import { homePage } from './home.js';
 import { findPage } from './find.js';
 import { showNotices } from './notices.js';
 import { seatsPage } from './seats.js';
+import { callPublic, checkPage, pathOfSearch, withhold } from './withhold.js';
 
 const REFRESH_MS = 1000, ALARMS_MS = 2000;
-const PAGES = new Map([['epoch', epochPage], ['find', findPage], ['seats', seatsPage], ['assets', assetsPage]]);
+const PAGES = new Map([['epoch', epochPage], ['find', findPage], ['seats', seatsPage], ['assets', assetsPage], ['check', checkPage]]);
 const main = document.querySelector('main');
 
 // ask throws an Error whose message is fit to show.
@@ -28,7 +29,7 @@ function route() {
   const [path, query] = location.hash.slice(1).split('?');
   const [, name, argument = ''] = path.split('/');
   const page = PAGES.get(name) ?? homePage;
-  return { path, page, argument, choices: new URLSearchParams(query) };
+  return { path, page, argument: new URLSearchParams('q=' + argument).get('q'), choices: new URLSearchParams(query) };
 }
 
 let heard; // what the watchers that the node names have said, once they have been asked
@@ -71,7 +72,7 @@ async function refresh(clicked) {
   let content, failure;
   try {
     if (!clicked || !overview) overview = await ask('overview');
-    content = await page({ ask, overview, alarms: alarms(), argument, choices, width: main.clientWidth });
+    content = await withhold(argument, ask) ?? await page({ ask, overview, alarms: alarms(), argument, choices, width: main.clientWidth });
   } catch (error) {
     failure = error;
   }
@@ -96,8 +97,12 @@ function choose(changes) {
 }
 
 main.addEventListener('click', event => {
-  const target = event.target.closest('[data-choose], [data-steps]');
-  const { choose: changes, first, steps } = target?.dataset ?? {};
+  const target = event.target.closest('[data-choose], [data-steps], [data-public]');
+  const { choose: changes, first, steps, public: id } = target?.dataset ?? {};
+  if (id) {
+    callPublic(id);
+    refresh(true);
+  }
   if (changes) choose(changes);
   if (steps) {
     const box = target.getBoundingClientRect();
@@ -108,7 +113,9 @@ main.addEventListener('input', event => choose({ [event.target.name]: event.targ
 
 document.querySelector('#search').addEventListener('submit', event => {
   event.preventDefault();
-  location.hash = `#/find/${encodeURIComponent(event.target.elements.q.value.trim())}`;
+  const path = pathOfSearch(event.target.elements.q.value.trim());
+  if (path === location.hash) refresh(true);
+  else location.hash = path;
 });
 addEventListener('hashchange', () => refresh(true));
 document.addEventListener('visibilitychange', () => document.hidden || refresh());

@@ -10,8 +10,7 @@ import { seatRows } from './seats.js';
 const TONES = { bought: 'good', saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', owed: 'bad', paid: 'good', rejected: 'bad' };
 const stageOf = w => w.sale ? 'bought' : w.owed ? 'owed' : w.stage.replace('STAGE_', '').toLowerCase();
 
-export async function findPage({ ask, overview, argument }) {
-  const query = new URLSearchParams('q=' + argument).get('q');
+export async function findPage({ ask, overview, argument: query }) {
   const found = await ask('search', { q: query });
   if (found.move?.withdrawal) return withdrawal(found.move, found.verdict, overview.status);
   if (found.move) return [move(found.move, found.verdict, overview.watcher), outcomeCard(found), applicationCards(found)];
@@ -67,7 +66,7 @@ function move(m, verdict, watcher) {
       m.app && plainKind(m) === 'call' && ['The most that it could take', sumOf(m, 'limit')],
       m.payee && ['To be paid', [findLink(m.payee), ` in ${m.payee_asset?.symbol ?? 'dollars'}`]],
       m.asset && ['Asset', assetLink(m.asset)],
-      m.cells > 0 && ['Cells bought', number(m.cells)],
+      m.cells > 0 && ['Cells bought', `${number(m.cells)}${m.kind === 'deploy' ? ', for its image and its storage' : ''}`],
       m.tag && ['Tag', m.tag],
       m.playing_key && ['New playing key', h('span.hex', m.playing_key)],
       m.reference && ['Its reference’s hash', h('span.hex', m.reference)],

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+// These tests retry a payment where nothing of its first try is stored (bug 5381).
+
+// anotherBrowser opens the treasury's wallet in a browser that shares no storage with the first.
+func (term *terminal) anotherBrowser() browser {
+	b := openBrowser(term, needs.Program(term.t, "chromium"))
+	b.visit(term.chain.Watchers[0].URL() + "/wallet")
+	b.loadTreasury(term)
+	return b
+}
+
+func TestTheWalletAsksBeforeItRepeatsWhatWasPaidElsewhere(t *testing.T) {
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	b.loadTreasury(term)
+	b.fill("pay", "7", shop)
+	b.sign("Pay $7.00")
+	b.see(`Payment of \$7\.00\s+done`)
+	term.fail("kestrel pay "+shop+" 7", "An equal move is saved already")
+
+	term.run("kestrel pay " + shop + " 20; kestrel pay " + shop + " 300 --reference rent")
+	other := term.anotherBrowser()
+	for _, amount := range []string{"300", "20", "7"} {
+		other.fill("pay", amount, shop)
+		other.see(`They get\s+\$`+amount, "from another browser or program")
+		other.holds(deadButton)
+	}
+	other.press("[name=anyway]")
+	other.sign("Pay $7.00")
+	other.see(`Payment of \$7\.00\s+done[^]*Payment of \$7\.00\s+done`)
+	term.run("kestrel balance "+shop, "Ledger   $335.00")
+
+	// This one is made while the review is open.
+	other.fill("pay", "4000", shop)
+	other.pressEnabled("#sign")
+	term.run("kestrel pay " + shop + " 4000")
+	other.pressEnabled("#confirm")
+	other.see("Nothing was sent", "from another browser or program")
+	term.run("kestrel balance "+shop, "Ledger   $4,335.00")
+}
+
+func TestTwoBrowsersPayOnceThoughNeitherMoveWasSavedWhenTheOtherWasSigned(t *testing.T) {
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	b.loadTreasury(term)
+	both := []browser{b, term.anotherBrowser()}
+	for _, b := range both {
+		b.cutOff("Submit")
+		b.fill("pay", "7", shop)
+		b.sign("Pay $7.00")
+	}
+	for _, b := range both {
+		b.reconnect()
+		b.see(`Payment of \$7\.00\s+done`)
+		b.lacks("sending")
+	}
+	term.run("kestrel balance "+shop, "Ledger   $8.00")
+}
+
+func TestTheWalletMakesTwoEqualPaymentsThatAreBothMeant(t *testing.T) {
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	b.loadTreasury(term)
+	b.cutOff("Submit")
+	b.fill("pay", "7", shop)
+	b.sign("Pay $7.00")
+	b.fill("pay", "7", shop)
+	b.see("could pay twice")
+	b.press("[name=anyway]")
+	b.sign("Pay $7.00")
+	b.reconnect()
+	b.see(`Payment of \$7\.00\s+done[^]*Payment of \$7\.00\s+done`)
+	term.run("kestrel balance "+shop, "Ledger   $15.00")
+}
