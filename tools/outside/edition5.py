@@ -207,7 +207,7 @@ class OldImages(Default, episodes.Undone):
         with self.fault('kill', self.c.validators[0]), self.fault('kill', self.c.validators[1]):
             self.take_receipt(self.send(u.people[2], 'pay', u.people[3].address, 1))
             self.dismiss()  # Only a game passes a seat over, so one of the twelve claims the truth.
-            self.set_on(dict(members=LIARS, claims=0, tactics='claim_abandon', cores=1))
+            self.set_on(dict(members=LIARS, claims=0, tactics='claim_abandon', epoch=u.ask('Ledger/Status')['confirmed_epoch'] + 1, cores=1))
             until(lambda: not tokens() and not seat().get('awaited'), 120)
             self.dismiss()
             self.vote_for_the_truth()
