@@ -1,8 +1,10 @@
 package main
 
 import (
+	"regexp"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
@@ -78,4 +80,19 @@ func TestTheWalletMakesTwoEqualPaymentsThatAreBothMeant(t *testing.T) {
 	b.reconnect()
 	b.see(`Payment of \$7\.00\s+done[^]*Payment of \$7\.00\s+done`)
 	term.run("kestrel balance "+shop, "Ledger   $15.00")
+}
+
+func TestTheWalletAsksAboutANamedPaymentThatManyEventsHaveFollowed(t *testing.T) {
+	bug := known.Bug(t, 5383)
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	term.run("kestrel pay " + shop + " 300 --reference rent")
+	term.run("(echo to,amount,reference; for i in $(seq 100); do echo " + shop + ",0.01,row$i; done) >rows.csv; kestrel payout rows.csv --yes")
+	b.loadTreasuryHolding(term, `999,999\.00`)
+	b.fill("pay", "300", shop)
+	b.sign("Pay $300.00")
+	b.see(`Payment of \$300\.00\s+done`)
+	if balance := term.run("kestrel balance " + shop); regexp.MustCompile(`Ledger +\$60\d`).MatchString(balance) {
+		bug.Errorf("it was paid again with no warning:\n%s", balance)
+	}
 }
