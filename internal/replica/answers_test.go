@@ -203,3 +203,22 @@ func TestReplicasThatKeepLessStillSignThatAnOrderHasExpired(t *testing.T) {
 		}
 	})
 }
+
+// Bug 5420.
+func TestADeadReplicaCutsNoListShortThoughTheOthersAreRestarted(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startAgedKeeping(t, brief, brief, brief, brief, brief)
+		c.awaitFloor(c.members[0], true)
+		time.Sleep(2 * references.AskEvery)
+		c.members[4].stop()
+		for _, m := range c.members[:2] {
+			time.Sleep(4 * references.AskEvery)
+			c.restart(m, m.disk)
+			c.awaitFloor(m, true)
+			time.Sleep(references.AskEvery)
+			if feed, err := c.dial(m).Feed(c.ctx, &api.FeedRequest{Key: account(1).String()}); err != nil || feed.OlderElsewhere {
+				t.Errorf("with equal retentions, %s says that another may keep more: %v", m.name, err)
+			}
+		}
+	})
+}

@@ -27,11 +27,15 @@ const (
 // report is how many blocks a replica keeps. Replica 0 is the one that sends it.
 type report struct{ Replica, Blocks uint64 }
 
+// formerly is added to the number of a replica that the sender does not hear now. Such reports come last, and earlier releases pass over them.
+const formerly = 1 << 63
+
 // answer is what one peer replied to the last question.
 type answer struct {
 	asked  uint64   // It is this replica's height just before it asked.
 	blocks uint64   // The peer keeps so many.
 	others []report // The peer has these from the other replicas themselves.
+	former []report // These are the last that it knows of the rest, however old.
 }
 
 // Run asks each peer what it keeps, on a goroutine of its own, so that none can hold up another's answer.
@@ -62,7 +66,7 @@ func (a *answer) read(from io.Reader, peers []consensus.ID) error {
 	if err := binary.Read(from, binary.LittleEndian, &a.blocks); err != nil {
 		return err
 	}
-	for range len(peers) + 1 {
+	for range len(peers) + 1 { // There is one report of each replica at most.
 		var r report
 		if err := binary.Read(from, binary.LittleEndian, &r); errors.Is(err, io.EOF) {
 			break
@@ -73,6 +77,8 @@ func (a *answer) read(from io.Reader, peers []consensus.ID) error {
 			a.blocks = r.Blocks
 		} else if slices.Contains(peers, consensus.ID(r.Replica)) {
 			a.others = append(a.others, r)
+		} else if r.Replica -= formerly; slices.Contains(peers, consensus.ID(r.Replica)) {
+			a.former = append(a.former, r)
 		}
 	}
 	return nil
@@ -84,10 +90,6 @@ func (x *Index) Mount(mux *http.ServeMux) { mux.HandleFunc("GET "+retentionPath,
 func (x *Index) serveRetention(w http.ResponseWriter, _ *http.Request) {
 	own := x.span(x.Applied.Height())
 	if binary.Write(w, binary.LittleEndian, min(own, applied.DefaultRetention.Span(x.Constants))) == nil {
-		var reports []report
-		for peer, blocks := range x.retentions.firstHand(0) { // If hearsay were passed on, it could circle for ever.
-			reports = append(reports, report{uint64(peer), blocks})
-		}
-		_ = binary.Write(w, binary.LittleEndian, append(reports, report{Blocks: own})) // The peer asks again.
+		_ = binary.Write(w, binary.LittleEndian, x.retentions.reports(own)) // The peer asks again.
 	}
 }

@@ -51,6 +51,9 @@ func (p *peerRetentions) forget(peer consensus.ID) {
 func (p *peerRetentions) sumUp() {
 	current, last := retentions{}, retentions{}
 	for _, a := range p.answers {
+		for _, r := range a.former { // They count only until it has a word of its own.
+			last[consensus.ID(r.Replica)] = r.Blocks
+		}
 		for _, r := range a.others {
 			if least, said := current[consensus.ID(r.Replica)]; !said || r.Blocks < least {
 				current[consensus.ID(r.Replica)] = r.Blocks
@@ -77,6 +80,20 @@ func (p *peerRetentions) firstHand(since uint64) retentions {
 		}
 	}
 	return said
+}
+
+// reports is what a replica that keeps so many blocks tells its peers. Only a peer's own word is passed on as current, since hearsay could circle for ever.
+func (p *peerRetentions) reports(own uint64) []report {
+	var current, former []report
+	heard := p.firstHand(0)
+	for peer, blocks := range p.lastReported() {
+		if now, said := heard[peer]; said {
+			current = append(current, report{uint64(peer), now})
+		} else {
+			former = append(former, report{uint64(peer) + formerly, blocks})
+		}
+	}
+	return slices.Concat(current, []report{{Blocks: own}}, former)
 }
 
 func (p *peerRetentions) reported() retentions {
