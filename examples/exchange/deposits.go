@@ -19,8 +19,14 @@ import (
 type statement struct {
 	Unlisted string   // If set, credits were booked up to this cursor that are not among those below.
 	Credits  []credit // The oldest comes first.
-	Swept    bool     // Money has left the address.
 	Gaps     []gap    // These were settled by balances. The oldest comes first.
+
+	Spent       []string // Money left the address at each of these cursors.
+	Swept       bool     `json:",omitempty"` // Books that were begun without Sweeps say only that money left it.
+	ListsSweeps bool     // The books have had Sweeps since its feed began.
+
+	Rewound bool // A restore has set its cursor back, and its feed has yet to be read to the end.
+	Resting bool // The requests have dropped it, and its cursor lies at or below Seen.
 }
 
 type gap struct{ From, To string }
@@ -54,7 +60,7 @@ func (x *exchange) bind(customer string, address chain.Key) error {
 // statementOf begins a statement at an address's cursor, unless there is one.
 func (x *exchange) statementOf(address chain.Key, cursor string, credited bool) *statement {
 	if x.Statements[address] == nil {
-		x.Statements[address], x.changed = new(statement), true
+		x.Statements[address], x.changed = &statement{ListsSweeps: cursor == ""}, true
 		if credited {
 			x.Statements[address].Unlisted = cursor
 		}
@@ -69,6 +75,7 @@ func (x *exchange) credit(ctx context.Context, customer string, address chain.Ke
 	}
 	defer x.saveChanges()
 	s := x.statementOf(address, x.Cursor[customer], x.Credited[customer] > 0)
+	s.Resting = false
 	// An empty cursor would pass over whatever has been pruned.
 	x.Cursor[customer], err = x.read(ctx, address, s, cmp.Or(x.Cursor[customer], "0"), func(*api.Event) string { return customer })
 	if errors.Is(err, client.ErrGap) {
@@ -76,6 +83,21 @@ func (x *exchange) credit(ctx context.Context, customer string, address chain.Ke
 		return x.settle(ctx, customer, address, s)
 	}
 	return err
+}
+
+// checkDropped is for an address that the requests no longer list. Its feed is read only if a restore has undone its cursor.
+// It costs no call once that lies at or below Seen, since watchLedger then notices such a restore.
+func (x *exchange) checkDropped(ctx context.Context, customer string, address chain.Key) error {
+	cursor := x.Cursor[customer]
+	s := x.statementOf(address, cursor, x.Credited[customer] > 0)
+	stands, err := x.stands(ctx, cursor)
+	if err != nil {
+		return err
+	} else if cursor != "" && !stands || s.Rewound {
+		return x.credit(ctx, customer, address)
+	}
+	s.Resting = api.PositionOf(cursor).Height <= api.PositionOf(x.Seen).Height
+	return nil
 }
 
 // creditTagged books the shared address's feed, so a round costs the same however many customers there are. Money with no
@@ -134,9 +156,10 @@ func (x *exchange) read(ctx context.Context, address chain.Key, s *statement, cu
 		}
 		for _, e := range feed.Events {
 			x.book(s, credit{e.Resume, customerOf(e), e.CreditValue(address, own()...).Units})
-			s.Swept = s.Swept || e.SentValue().Units > 0 || e.LedgerOutValue().Units > 0
+			x.noteSweep(s, address, e, own())
 		}
 		if cursor = cmp.Or(feed.Resume, feed.Cursor); !feed.More {
+			s.Rewound = false
 			break
 		}
 	}
@@ -182,11 +205,8 @@ func (x *exchange) rewind(ctx context.Context, s *statement, cursor string, undo
 		if api.PositionOf(at).Height <= undone.Height {
 			return false, nil
 		}
-		_, err := x.ledger.History(ctx, at)
-		if gone := errors.Is(err, client.ErrUndone); gone || errors.Is(err, client.ErrPruned) { // The restored ledger has had what it has pruned.
-			return gone, nil
-		}
-		return false, err
+		stands, err := x.stands(ctx, at)
+		return !stands, err
 	}
 	for kept := len(s.Credits); kept >= 0; kept-- {
 		last := s.Unlisted
@@ -215,13 +235,13 @@ func (x *exchange) rewind(ctx context.Context, s *statement, cursor string, undo
 			log.Printf("taking %s back from %q, since a restore has undone the deposit at %s", x.Asset.Format(c.Amount), c.Customer, c.Cursor)
 			x.Credited[c.Customer] -= min(c.Amount, x.Credited[c.Customer])
 		}
-		s.Credits, s.Gaps, x.changed = s.Credits[:kept], s.Gaps[:settled], true
+		s.Credits, s.Gaps, s.Rewound, x.changed = s.Credits[:kept], s.Gaps[:settled], true, true
 		return next, nil
 	}
 	return cursor, fmt.Errorf("the books do not list the credits up to %s, so a person must correct them: %s", s.Unlisted, undone.Sentence())
 }
 
-// settle gets past a gap. An address from which nothing is spent holds all that it has received, so the gap brought whatever is not yet credited.
+// settle gets past a gap. An address from which nothing is spent holds all that it has received, so the gap brought whatever is neither credited nor a sweep.
 func (x *exchange) settle(ctx context.Context, customer string, address chain.Key, s *statement) error {
 	now, err := x.ledger.History(ctx, "")
 	if err != nil {
@@ -252,8 +272,14 @@ func (x *exchange) settle(ctx context.Context, customer string, address chain.Ke
 	} else if s.Unlisted != "" {
 		return errors.New("the books do not say how much of its credit came by its address, so that takes a watcher with no gap, or a person")
 	}
-	if s.Swept || held < booked {
-		return errors.New("money has left its address, so that takes a watcher with no gap, or a person")
+	swept, err := x.sweptInto(ctx, address)
+	if err := cmp.Or(x.checkUnspent(ctx, s), err); err != nil {
+		return err
+	}
+	if booked += swept; held < booked {
+		return errSpent
+	} else if held > booked && !s.ListsSweeps && x.hasUnlistedSweeps() {
+		return errors.New("the books do not say whether an old sweep went to its address, so that takes a watcher with no gap, or a person")
 	}
 	x.passGap(s, credit{now, customer, held - booked})
 	return nil
@@ -262,5 +288,5 @@ func (x *exchange) settle(ctx context.Context, customer string, address chain.Ke
 func (x *exchange) passGap(s *statement, c credit) {
 	x.book(s, c)
 	s.Gaps = append(s.Gaps, gap{cmp.Or(x.Cursor[c.Customer], "0"), c.Cursor})
-	x.Cursor[c.Customer], x.changed = c.Cursor, true
+	x.Cursor[c.Customer], s.Rewound, x.changed = c.Cursor, false, true
 }

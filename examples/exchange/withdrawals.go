@@ -14,7 +14,7 @@ import (
 
 // pay saves the debit and the order together, before anything is signed. An order is applied at most once.
 func (x *exchange) pay(ctx context.Context, id string, r request) error {
-	debtor := cmp.Or(x.Debtor[id], r.Customer) // Older books name none.
+	debtor := x.debtorOf(id, r.Customer)
 	if x.Doubted[id] {
 		return x.recheck(ctx, id, debtor)
 	}
@@ -53,6 +53,14 @@ func (x *exchange) pay(ctx context.Context, id string, r request) error {
 	return x.notePaid(ctx, id, receipt.ID)
 }
 
+// debtorOf is the customer who was debited for an order, who may be "". Older books name none, and it is then the one who asks.
+func (x *exchange) debtorOf(id, asker string) string {
+	if debtor, named := x.Debtor[id]; named {
+		return debtor
+	}
+	return asker
+}
+
 var errUncovered = errors.New("a restore has undone the deposit that was to pay for it")
 
 // deliver checks the credits after the order is signed. The signature is good only in the history of the block that it names, so no later restore can slip in.
@@ -88,7 +96,7 @@ func (x *exchange) due(wanted map[string]request) map[string]request {
 	return due
 }
 
-// watchLedger moves Seen to the newest block. If a restore has undone the last, it doubts each order that may have been paid since.
+// watchLedger moves Seen to the newest block. If a restore has undone the last, it doubts each order that may have been paid since, and each dropped address.
 func (x *exchange) watchLedger(ctx context.Context) error {
 	var standing uint64
 	now, err := x.ledger.History(ctx, x.Seen)
@@ -112,6 +120,9 @@ func (x *exchange) watchLedger(ctx context.Context) error {
 		if order.Expiry > standing {
 			x.Doubted[id] = true
 		}
+	}
+	for _, s := range x.Statements {
+		s.Resting = false
 	}
 	x.Seen = now
 	x.save()
@@ -188,7 +199,7 @@ func (x *exchange) debitReturned(ctx context.Context, standing uint64) error {
 			continue
 		}
 		if ordered { // It may be for another sum or customer. Its reference is taken, so this history can never pay it.
-			x.cancel(g.ID, cmp.Or(x.Debtor[g.ID], g.Debtor))
+			x.cancel(g.ID, x.debtorOf(g.ID, g.Debtor))
 		}
 		x.Orders[g.ID], x.Debtor[g.ID], x.Paid[g.ID] = g.Order, g.Debtor, false
 		x.Debited[g.Debtor] += chain.SumOf(g.Order.Move).Units
