@@ -131,8 +131,8 @@ func (s *issuer) round(ctx context.Context) error {
 		if restored {
 			return
 		}
-		if _, err := s.ledger.SendOnce(ctx, s.signer, name, move); err != nil {
-			errs, restored = append(errs, fmt.Errorf("%s: %w", name, err)), errors.Is(err, client.ErrRestored)
+		if err := s.send(ctx, name, move); err != nil {
+			errs, restored = append(errs, fmt.Errorf("%s: %w", name, err)), errors.Is(err, client.ErrRestored) || errors.Is(err, client.ErrUndone)
 		}
 	}
 	for _, r := range s.Due {
@@ -160,6 +160,21 @@ func (s *issuer) round(ctx context.Context) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// send checks the books' cursor after a move is signed. The signature is good only in the history of the block that it names, so no later restore can slip in.
+func (s *issuer) send(ctx context.Context, name string, move chain.Move) error {
+	order, err := s.ledger.PrepareOnce(ctx, s.key, name, move)
+	if err != nil {
+		return err
+	}
+	_, err = s.ledger.SendOrderWith(ctx, s.signer, order, func(ctx context.Context, signed chain.Envelope) (chain.Receipt, error) {
+		if _, err := s.ledger.History(ctx, s.Cursor); err != nil {
+			return chain.Receipt{}, err
+		}
+		return s.ledger.Deliver(ctx, signed)
+	})
+	return err
 }
 
 // readFeed books the feed to its end, and saves each page together with its cursor.
