@@ -100,7 +100,17 @@ const maxFailures = 5
 // The error is nil if the move is saved, an *Unsold if there is nobody left to try, and
 // otherwise whatever ended send or ctx. If an earlier copy without quotes was still
 // waiting, that may be the one which is saved.
+//
+// If the client's latest Status has a higher fee than x.Constants, it counts that, since a newly prepared order accepts it.
 func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context, Terms) (chain.Receipt, error)) (chain.Receipt, error) {
+	if fee := c.moveFee.Load(); fee != nil {
+		x.Constants.MoveFee = max(x.Constants.MoveFee, *fee)
+	}
+	return c.sell(ctx, x, send)
+}
+
+// sell is Sell for constants whose fee is the order's.
+func (c *Client) sell(ctx context.Context, x FastExit, send func(context.Context, Terms) (chain.Receipt, error)) (chain.Receipt, error) {
 	s := newSelling(x)
 	maxTip, err := c.mostTipFor(ctx, x)
 	if err != nil {

@@ -59,6 +59,7 @@ func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
 	status, err := query(ctx, c, ofOwnChain, &api.StatusRequest{})
 	if constants := status.GetConstants(); constants != nil {
 		c.heard(constants.BlockTimeNs / uint64(time.Millisecond))
+		c.moveFee.Store(new(constants.MoveFee))
 	}
 	return status, err
 }

@@ -95,7 +95,8 @@ func (c *Client) SellOnce(ctx context.Context, signer crypto.Signer, reference s
 	if err != nil {
 		return chain.Receipt{}, err
 	}
-	receipt, err := c.Sell(ctx, x, func(ctx context.Context, terms Terms) (chain.Receipt, error) {
+	x.Constants.MoveFee = o.MoveFee // The ledger charges this order no more than that.
+	receipt, err := c.sell(ctx, x, func(ctx context.Context, terms Terms) (chain.Receipt, error) {
 		o.Move = chain.WithSum(chain.Withdraw{To: to, Quotes: terms.Quotes, MaxAccountFee: x.AccountFee}, x.amount().Sum())
 		e, err := o.Sign(signer, terms.Tip)
 		if err != nil {

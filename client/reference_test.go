@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -112,6 +113,30 @@ func TestANamedSaleIsFoundThoughNobodyWouldBuyItAgain(t *testing.T) {
 	}
 	if _, err := r.dial().SellOnce(t.Context(), seller, "row-17", chain.Key{6}, r.exit); !errors.Is(err, chain.ReferenceTaken) {
 		t.Errorf("to another recipient: %v", err)
+	}
+}
+
+func TestASaleKeepsItsLimitThoughTheFeeHasRisenSinceItsConstantsWereRead(t *testing.T) { // bug 5323
+	for name, sell := range map[string]func(*Client, FastExit) error{
+		"SellOnce": func(c *Client, x FastExit) error {
+			_, err := c.SellOnce(t.Context(), seller, "row-17", chain.Key{5}, x)
+			return err
+		},
+		"Sell": func(c *Client, x FastExit) error {
+			if _, err := c.Prepare(t.Context(), chain.KeyOf(seller), chain.Withdraw{To: chain.Key{5}, Amount: x.Amount}); err != nil {
+				return err
+			}
+			_, err := c.Sell(t.Context(), x, func(context.Context, Terms) (chain.Receipt, error) { return chain.Receipt{Height: 9}, nil })
+			return err
+		},
+	} {
+		r := &remembering{bazaar: newBazaar(t), reasons: []chain.Reason{chain.OK}}
+		r.add(99_85, true, honestly)
+		stale := r.exit
+		stale.MostCost, r.exit.Constants.MoveFee = 25, 1_00
+		if err := sell(r.dial(), stale); err == nil || !strings.Contains(err.Error(), "would cost $1.18") {
+			t.Errorf("%s gives %v", name, err)
+		}
 	}
 }
 
