@@ -329,7 +329,7 @@ export class Client {
     return { move, height };
   }
 
-  // It brings an order's conditions up to date. After a restore, the expiries of its earlier tries say nothing of when it may have been paid.
+  // It brings an order's conditions up to date. After a restore, it may have been paid in any block since, whatever the expiries of its lost tries.
   async #asOf(status: StatusResponse, order: Order, options: CallOptions): Promise<Order> {
     const { expiry, cursor, conditions } = order;
     const { moveLifetime, blockTimeNs } = status.constants!;
@@ -338,7 +338,11 @@ export class Client {
     const old = isNamed(order) && timeOf(cursor) > 0 && timeOf(status.cursor) > timeOf(cursor) + Number(moveLifetime * blockTimeNs) / 1e6;
     const since = (span > 0n || old) && status.cursor ? await undoneTo(this.ledger, signed - span, cursor, options) : undefined;
     if (since === undefined) return order.seeing(status);
-    return new Order({ ...order, conditions: { ...conditions, retrySpan: signed > since ? signed - since : 0n } }).seeing(status);
+    // A lost try that lay far above this one has widened the span, by the way up to it and back. The rest may reach a try that still stands.
+    const lostAt = BigInt(cursor?.split('-')[0] || 0);
+    const rest = lostAt > expiry ? span - 2n * (lostAt + 1n + moveLifetime / 2n - expiry) : span;
+    const retrySpan = [rest, signed - since].reduce((most, blocks) => (blocks > most ? blocks : most), 0n);
+    return new Order({ ...order, conditions: { ...conditions, retrySpan } }).seeing(status);
   }
 
   /**

@@ -7,6 +7,16 @@ import { formatAddress, parseAddress } from './address.js';
 // A browser gives its own hashes only to pages that came by TLS or from the same machine.
 ed25519.hashes.sha512 = sha512;
 
+/** Says whether anyone can sign for an address, though nobody holds its secret. The ledger opens no account for such a key. */
+export function hasSmallOrder(address: string): boolean {
+  const key = parseAddress(address);
+  try {
+    return ed25519.Point.fromBytes(key, true).isSmallOrder();
+  } catch {
+    return false; // It is no point of the curve.
+  }
+}
+
 /** Whatever signs for an account. The key itself may stay in a hardware module, or on another machine. */
 export interface Signer {
   readonly address: string;

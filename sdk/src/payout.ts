@@ -8,7 +8,7 @@ import type { Client } from './client.js';
 import { pause, Undecided, type CallOptions } from './failover.js';
 import type { Move as SavedMove, Receipt, StatusResponse } from './schema.js';
 import { undoneTo } from './history.js';
-import type { Signer } from './key.js';
+import { hasSmallOrder, type Signer } from './key.js';
 import { Order, parseTag, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf } from './names.js';
 import { decide } from './once.js';
@@ -148,12 +148,16 @@ async function lookUp(
   return found;
 }
 
-/** Says of each row whether it is saved or forgotten, has been changed since it was saved, or names a recipient who has no account. It sends nothing. */
+/** Says of each row whether it is saved or forgotten, has been changed since it was saved, or names a recipient who gets no account. It sends nothing. */
 export async function checkPayout(client: Client, sender: string, rows: PayoutRow[], options: CallOptions = {}): Promise<PayoutResult[]> {
   const status = await client.ledger.status({}, options);
   const { results, unopened } = await lookUp(client, status, rows, draft(status.chain, sender, rows), options);
-  const unpayable = ({ to, maxAccountFee }: PayoutRow) => unopened.has(to.toLowerCase()) && !maxAccountFee;
-  return results.map((result, i) => (isOpen(result) && unpayable(rows[i]!) ? { refusal: 'unknown_account' } : result));
+  return results.map((result, i) => {
+    const { to, maxAccountFee } = rows[i]!;
+    if (!isOpen(result) || !unopened.has(to.toLowerCase())) return result;
+    if (hasSmallOrder(to)) return { refusal: 'unsafe_key' };
+    return maxAccountFee ? result : { refusal: 'unknown_account' };
+  });
 }
 
 /**

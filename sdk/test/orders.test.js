@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
 import { create, toBinary } from '@bufbuild/protobuf';
-import { checkPayout, Key, limitAccountFee, Order, payout, Refusal, Stage, UnplacedSchema } from '@kestrel-bridge/client';
+import { checkPayout, formatAddress, Key, limitAccountFee, Order, payout, Refusal, Stage, UnplacedSchema } from '@kestrel-bridge/client';
 
 import { chain, clientOf, constants } from './fake.js';
 
@@ -135,6 +135,21 @@ test('a row that has a height and no cursor counts from the first outage before 
     return checkPayout(client, key.address, [{ since: 4900n, ...withdraw, reference: 'a' }]);
   };
   assert.deepEqual([await check(4050n), await check(4051n)], [[{ forgotten: true }], [{}]]);
+});
+
+test('the check of a payout refuses an address that can have no account (bug 5327)', async () => {
+  const ys = [
+    '00'.repeat(32),
+    '01' + '00'.repeat(31),
+    ...['ec', 'ed', 'ee'].map((low) => low + 'ff'.repeat(30) + '7f'),
+    '26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05',
+    'c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a',
+  ].map((hex) => Buffer.from(hex, 'hex'));
+  const unsafe = ys.flatMap((y) => [y, y.map((byte, i) => (i === 31 ? byte | 0x80 : byte))]).map(formatAddress);
+  const noPoint = formatAddress(Uint8Array.of(2, ...new Uint8Array(31))); // The ledger opens an account for it.
+  const client = clientOf({ Lookup: ({ keys }) => ({ unknownKeys: keys }) });
+  const rows = [key.address, noPoint, ...unsafe].map((to, i) => ({ ...withdraw, reference: `row-${i}`, to, maxAccountFee: 1_00n }));
+  assert.deepEqual(await checkPayout(client, key.address, rows), [{}, {}, ...unsafe.map(() => ({ refusal: 'unsafe_key' }))]);
 });
 
 test('a payout opens a new account with one row, and tells of its results though it then fails (bug 2074)', async () => {

@@ -67,3 +67,24 @@ test('a retry of a try that a restore lost spans every block since the restore (
   const sinceRestore = 5051 - 100 - 800;
   assert.deepEqual(await Promise.all(orders.map((order) => client.sendOrder(signer, order))), [0, 100, ...Array(3).fill(sinceRestore)]);
 });
+
+test('after a restore a retry still spans the tries that stand (bug 5328)', async () => {
+  const [signer, cursor] = [Key.generate(), '5000-0-9-0'];
+  const move = { kind: 'withdraw', to: key, amount: 1n };
+  const conditions = { retrySpan: 3000n };
+  const order = new Order({ chain, sender: signer.address, expiry: 5051n, salt: 1n, move, reference: '01'.repeat(16), cursor, conditions });
+  for (const height of [4000n, 4998n]) {
+    const client = clientOf({
+      Status: () => ({ chain, head: chain, constants, height: 5000n, cursor: '5000-0-9000000-1' }),
+      History: () => ({ undone: { height } }),
+    });
+    client.deliver = async ({ order }) => Number(order.conditions.retrySpan);
+    assert.equal(await client.sendOrder(signer, order), 3000);
+  }
+  // The restored ledger is 900 blocks lower, and a new try must still reach the one at height 2000.
+  const status = { chain, head: chain, constants, height: 4100n, cursor: '4100-0-9000000-1' };
+  const client = clientOf({ Status: () => status, History: () => ({ undone: { height: 4000n } }) });
+  client.deliver = async ({ order }) => Number(order.conditions.retrySpan);
+  const fresh = new Order({ ...order, expiry: 4151n, cursor: status.cursor, conditions: undefined });
+  assert.equal(await client.sendOrder(signer, fresh.retrying(order)), 2100);
+});
