@@ -157,6 +157,20 @@ func TestOnATerminalACommandShowsItsTermsAndAsks(t *testing.T) {
 	term.fail("kestrel status 123", "neither an address nor the id")
 }
 
+func TestAQuestionComesWithItsWarningsThoughTheOutputGoesElsewhere(t *testing.T) { // bug 5326
+	needs.Program(t, "script")
+	term := startChain(t)
+	const warning = "The recipient has no account"
+	transfer := "kestrel transfer " + term.newKey("new") + " 5"
+	for _, redirected := range []string{"", " >transfer.log"} {
+		out := term.run(typed("n", transfer+redirected)+" || true", "Sign it? [y/N]")
+		if before, _, _ := strings.Cut(out, "Sign it?"); strings.Count(before, warning) != 1 {
+			t.Errorf("with %q the screen shows:\n%s", redirected, out)
+		}
+	}
+	term.run("cat transfer.log", warning)
+}
+
 func TestAnOverdueWithdrawalSaysSoAndWhy(t *testing.T) {
 	// The test waits out the promise. With blocks this quick that is 120 of them for 25 seats, and 1,380 for 200.
 	term := startChainWith(t, func(p *setup.Plan) { p.Constants.BlockTime, p.Constants.Seats = p.Constants.BlockTime/2, 25 })

@@ -6,9 +6,7 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"fmt"
 	"os"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -135,27 +133,10 @@ func (f signFlags) ProvideWallet(ctx context.Context) (*wallet.Wallet, error) {
 		w.Notes = os.Stderr // so that the output is only the request
 	}
 	if !f.Yes && term.IsTerminal(int(os.Stdin.Fd())) {
-		w.Confirm = confirm
+		askAtTerminal(w)
 	}
 	w.Signer, err = f.signerFor(ctx, f.Key)
 	return w, err
-}
-
-// confirm asks at the terminal. Ctrl-C is a no.
-func confirm(ctx context.Context, question string) bool {
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
-	typed := make(chan string, 1)
-	go func() {
-		var word string
-		_, _ = fmt.Scanln(&word) // an empty line is a no
-		typed <- word
-	}()
-	select {
-	case word := <-typed:
-		return strings.HasPrefix(strings.ToLower(word), "y")
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // orOwn is the account that was named, or else that of the key file.
