@@ -76,6 +76,43 @@ func walletOf(t *testing.T, replica api.LedgerHandler, watchers ...api.WatcherHa
 	return w
 }
 
+// losing is a ledger that a restore takes its one move from, once it has shown that so many times.
+type losing struct {
+	onePage
+	shown atomic.Int32
+	times int32
+}
+
+func (l *losing) Move(context.Context, *api.MoveRequest) (*api.MoveResponse, error) {
+	if l.shown.Add(1) > l.times {
+		return &api.MoveResponse{}, nil
+	}
+	return &api.MoveResponse{Move: callAt(0)}, nil
+}
+
+func (*losing) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Chain: chain.ID{1}.String(), ConfirmedEpoch: 9}, nil
+}
+
+func TestAMoveThatIsLostWhileItsEpochIsAwaitedIsNotCalledSaved(t *testing.T) { // bug 5321
+	needs.RealClock(t)
+	err := walletOf(t, &losing{times: 1}).Track(t.Context(), chain.MoveID{1}, true)
+	if _, saved := errors.AsType[*NoVerdictError](err); saved || !errors.Is(err, client.ErrRestored) {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
+func TestAMoveThatIsLostAfterItsReceiptFailsItsCommand(t *testing.T) { // bug 5330
+	needs.RealClock(t)
+	for _, watchers := range [][]api.WatcherHandler{nil, {byPlace{ledger: new(restoring), status: abi.Accepted}}} {
+		w := walletOf(t, new(losing), watchers...)
+		err := w.conclude(t.Context(), new(job), chain.Receipt{ID: chain.MoveID{1}}, func(r chain.Receipt) error { return w.verdictOn(t.Context(), r.ID).err() })
+		if _, saved := errors.AsType[*NoVerdictError](err); saved || !errors.Is(err, client.ErrRestored) {
+			t.Errorf("with %d watchers it ends with %v", len(watchers), err)
+		}
+	}
+}
+
 func TestNoCommandTakesTheVerdictOfTheMoveThatARestorePutInItsPlace(t *testing.T) { // bug 5013
 	needs.RealClock(t)
 	questions := map[string]func(context.Context, *Wallet) error{
