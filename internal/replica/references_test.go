@@ -403,3 +403,20 @@ func TestAReplicaDoesNotGoByWhatAPeerOnceKept(t *testing.T) {
 		c.awaitReferenceBlocks(short, brief.Span(c.genesis.Constants)) // It must not go on promising what the others no longer search.
 	})
 }
+
+// The replicas that keep little cannot tell that the dead one did too, but a receipt needs one of them (bug 5421).
+func TestAMajoritySignsAnExpiryThoughOneThatKeepsLittleIsDown(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startAgedKeeping(t, applied.Forever, applied.Forever, brief, brief, brief)
+		c.awaitFloor(c.members[2], true)
+		c.awaitFloor(c.members[3], true)
+		unsent, err := c.namedOrder("rent", chain.Pay{To: account(2), Amount: 1}).Sign(secret(1), 0)
+		must(t, err)
+		c.members[4].stop()
+		c.awaitBlocks(c.genesis.Constants.MoveLifetime + uint64(5*references.AskEvery/time.Duration(c.genesis.Constants.BlockTime)))
+		request := &api.AttestRequest{About: &api.AttestRequest_Envelope{Envelope: unsent.Encode()}, Majority: true}
+		if answer, err := once(c.members[0]).Attest(c.ctx, request); err != nil || answer.GetReceipt().GetStatement()["fact"] != "expired" {
+			t.Errorf("it gives %v and %v", answer, err)
+		}
+	})
+}

@@ -15,7 +15,7 @@
 | Hold it whatever happens | It is the only way to give up a lost block. One inside a debt's span would then stop new references for as long as the debt lasts, and a retention more. |
 | **Hold it, but never below a block that is lacking** | Chosen. |
 
-A block that is only waiting for its index counts as lacking too. So a replica that has `keep_from` above a debt and rebuilds its index can give up that debt's blocks. It then says "pruned", and the others keep theirs. That was read, and not run.
+At first any block that was lacking counted, which was [bug 5423](bug-5423-a-refill-passed-for-a-loss.md).
 
 **The test.** `TestTheBlocksOfADebtOutlastTheRetention` has lags of one and three blocks, with `keep_from` on either side of the debt. Five of its six rows fail on `727021fe`, and the sixth is the control.
 

@@ -8,4 +8,4 @@
 
 **The test.** `TestAnAdmissionOfAnOldKeyTakesNoOtherAway` checks the fact that readiness reads. The whole recovery was not played again.
 
-**What it cost.** A validator whose key has been replaced can say so for the moment in which an empty replica admits the genesis's key.
+**What it cost.** It caused [bug 5422](bug-5422-the-last-handshake-named-the-key.md).

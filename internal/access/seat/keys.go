@@ -3,6 +3,7 @@ package seat
 import (
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -55,7 +56,7 @@ func (c *Client) Hold(own, next ed25519.PrivateKey) {
 
 // Keys are the public halves of those that a client holds.
 type Keys struct {
-	Playing chain.Key // A replica has last admitted this, or else it is the client's first.
+	Playing chain.Key // The serving replica that is furthest has admitted this. If none is heard, it is the last that any has, or the client's first.
 	Own     chain.Key // Its operator keeps this as the seat's.
 	Next    chain.Key // It is zero if that would be Playing.
 	Filed   bool      // Playing is the operator's own key or the next one, and not one that has been replaced.
@@ -66,6 +67,12 @@ func (c *Client) Keys() Keys {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	keys := Keys{Playing: chain.KeyOf(c.keys.admitted[0]), Own: chain.KeyOf(c.keys.own)}
+	var newest uint64
+	for _, l := range c.dials.links {
+		if l.secret != nil && l.head.Serving && l.head.Height >= newest && c.dials.sound(l, time.Now()) {
+			newest, keys.Playing = l.head.Height, chain.KeyOf(l.secret)
+		}
+	}
 	if next := chain.KeyOf(c.keys.next); next != keys.Playing {
 		keys.Next = next
 	}

@@ -114,8 +114,5 @@ func (a *Chain) withOwedAcross(height uint64) uint64 {
 	if first == height {
 		return height
 	}
-	for _, lost := range a.Archive.Lacking(archive.Range{First: first, Last: height - 1}) {
-		first = max(first, lost.Last+1)
-	}
-	return max(first, min(a.Archive.Floor(), height))
+	return max(a.Archive.AboveLost(archive.Range{First: first, Last: height - 1}), min(a.Archive.Floor(), height))
 }

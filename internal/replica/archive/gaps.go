@@ -38,6 +38,22 @@ func (a *Archive) Begins() uint64 {
 	return first
 }
 
+// AboveLost is the height after the last block of a range that it lacks, and that every peer was asked for in vain. It is the range's first if there is none.
+func (a *Archive) AboveLost(r Range) uint64 {
+	lacking := a.Lacking(r)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	above := r.First
+	for _, missing := range lacking {
+		for _, asked := range a.unsupplied {
+			if last := min(missing.Last, asked.Last); last >= max(missing.First, asked.First) {
+				above = max(above, last+1)
+			}
+		}
+	}
+	return above
+}
+
 // hearing is what came of asking every peer for some blocks.
 type hearing struct {
 	floor   uint64 // the highest that a peer named
@@ -65,6 +81,11 @@ func (a *Archive) forgo(lacking heights, heard hearing) heights {
 	}
 	gone = gone.without(Range{floor, highest})
 	a.mu.Lock()
+	if heard.ofAll() {
+		for _, r := range lacking {
+			a.unsupplied = a.unsupplied.with(r)
+		}
+	}
 	rest := lacking.without(Range{1, floor - 1})
 	for _, r := range a.unplaced { // The record of runs may yet tie these to the chain.
 		if lacking.has(r.Last) {

@@ -181,7 +181,11 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool
 		return found.GetHeight(), stateMove(found.GetMove(), block), err
 	}
 	if !e.Reference.IsZero() { // That this try has expired would be true, and would mislead.
-		other, saved, err := a.References.Find(e.Sender, e.Reference, found.Height)
+		find := a.References.FindInOwn
+		if gathering {
+			find = a.References.Find
+		}
+		other, saved, err := find(e.Sender, e.Reference, found.Height)
 		// Every majority has a replica that has searched all of the ledger's memory, so one that keeps less may join it.
 		if _, pruned := errors.AsType[archive.Pruned](err); (pruned || errors.Is(err, archive.ErrIncomplete)) && !gathering && a.References.KeepsLess() {
 			err = nil

@@ -109,6 +109,12 @@ func (x *Index) Find(sender chain.Key, reference chain.ReferenceHash, height uin
 	return m, found, err
 }
 
+// FindInOwn is Find for a replica that only adds its word to that of one which has used Find. It searches no further than its own history goes.
+// The ledger remembers for as long as a majority keeps blocks, so every majority has a member for which that is all of the memory.
+func (x *Index) FindInOwn(sender chain.Key, reference chain.ReferenceHash, height uint64) (archive.Move, bool, error) {
+	return x.Applied.Archive.MoveByReference(sender, reference, height+1-min(x.span(height), x.Searched(height), height))
+}
+
 // unsure is archive.ErrIncomplete with its true cause.
 type unsure struct{ below archive.Pruned }
 

@@ -2,6 +2,7 @@ package seatport
 
 import (
 	"math"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -37,7 +38,13 @@ func (p *Port) Validators() map[chain.Key]int {
 func (l *loop) countValidators() {
 	counts := make(map[chain.Key]int, len(l.seats))
 	for _, s := range l.seats {
-		counts[s.heard.Owner] = s.heard.Validators()
+		answering := 0 // A machine that has lost its power closes nothing, and TCP goes on trying for minutes.
+		for _, p := range s.players {
+			if !p.unanswered(max(8*l.timing.Head, 2*time.Second)) {
+				answering++
+			}
+		}
+		counts[s.heard.Owner] = min(s.heard.Validators(), answering)
 	}
 	l.validators.Store(&counts)
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -97,6 +98,12 @@ func (s *socket) cost() (overhead int, queued bool) {
 	s.segment = int(info.Snd_mss)
 	s.charged = packetOverhead*int(info.Segs_out) + int(info.Bytes_retrans)
 	return max(s.charged-before, 0), info.Notsent_bytes > 0 || info.Unacked > 0
+}
+
+// unanswered reports whether the other machine has acknowledged nothing for so long, though something was sent to it.
+func (s *socket) unanswered(long time.Duration) bool {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Unacked > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond > long
 }
 
 // frameOverhead is what a packet takes of an Ethernet link besides the bytes that an interface counts.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,7 @@ func (s *socket) limitSending(bytes int) {
 
 func (*socket) limitReceiving(int)                {}
 func (*socket) pace(int)                          {}
+func (*socket) unanswered(time.Duration) bool     { return false }
 func (*socket) cost() (overhead int, queued bool) { return 0, false }
 
 // InterfaceCounter fails, since only Linux's counters are read.

@@ -3,6 +3,9 @@
 import { card, clock, facts, findLink, h, number } from './dom.js';
 import { dollars, sumOf } from './money.js';
 
+export const describeFloor = (floor, elsewhere) =>
+  ` The blocks before ${number(floor)} have been pruned${elsewhere ? ' here, but a replica that did not answer may keep them' : ''}.`;
+
 const eventLines = events => events.map(e => h('div.hex', e.words.join(' ')));
 
 export function applicationCards({ application: app, holdings, emissions }) {
@@ -15,7 +18,7 @@ export function applicationCards({ application: app, holdings, emissions }) {
       !holdings && ' The page of a watcher shows its money and its events.')),
     emissions && card('Its events',
       h('p', emissions.events.length ? 'These are its own claims, and move no money. The newest come first.' : emissions.more ? 'The newest blocks have none.' : 'None is found.',
-        emissions.more ? ' kestrel app events lists them all.' : emissions.floor > 1 && ` The blocks before ${number(emissions.floor)} have been pruned.`),
+        emissions.more ? ' kestrel app events lists them all.' : emissions.floor > 1 && describeFloor(emissions.floor, emissions.older_elsewhere)),
       h('ul.rows.events', emissions.events.map(({ at, app_call: call }) => h('li', h('a.row', { href: `#/find/${call.caller}` },
         h('b', `Account ${number(call.caller)}`), h('span.grow', call.events_lost ? 'not kept' : eventLines(call.events)), clock(at.time)))))),
   ];

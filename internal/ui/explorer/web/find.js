@@ -1,6 +1,6 @@
 // What a search finds: a withdrawal and its timeline, another move, or an account.
 
-import { applicationCards, outcomeCard } from './application.js';
+import { applicationCards, describeFloor, outcomeCard } from './application.js';
 import { assetCards } from './assets.js';
 import { capital, card, clock, count, facts, findLink, h, lead, number, span, tag } from './dom.js';
 import { delayOf } from './home.js';
@@ -141,11 +141,11 @@ function standing(w, verdict) {
 }
 
 // It says "all" or "nothing" only of a list that is whole.
-function describeFeed({ events, more, floor }, lacks) {
+function describeFeed({ events, more, floor, older_elsewhere: elsewhere }, lacks) {
   const whole = !more && !lacks && floor <= 1;
   return [
     events.length ? (whole ? 'All that has touched the account, newest first.' : 'The newest come first.') : whole ? 'Nothing has touched it.' : 'No event is listed here.',
-    more ? ' There may be older ones, which kestrel feed lists.' : floor > 1 && ` The blocks before ${number(floor)} have been pruned.`,
+    more ? ' There may be older ones, which kestrel feed lists.' : floor > 1 && describeFloor(floor, elsewhere),
     lacks && ' Payments by applications are missing, since no watcher has told of them.',
   ];
 }
