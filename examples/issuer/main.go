@@ -125,23 +125,24 @@ func (s *issuer) round(ctx context.Context) error {
 	if err := s.readFeed(ctx); err != nil {
 		return err
 	}
-	var errs []error  // One failure holds up no other move.
-	restored := false // The books may then be undone, which the next round's feed tells.
-	send := func(name string, move chain.Move) {
-		if restored {
-			return
-		}
-		if err := s.send(ctx, name, move); err != nil {
-			errs, restored = append(errs, fmt.Errorf("%s: %w", name, err)), errors.Is(err, client.ErrRestored) || errors.Is(err, client.ErrUndone)
-		}
-	}
+	burns := map[string]chain.Move{}
 	for _, r := range s.Due {
-		send(r.Name, chain.Burn{Sum: s.Asset.Of(r.Units).Sum()})
+		burns[r.Name] = chain.Burn{Sum: s.Asset.Of(r.Units).Sum()}
 	}
+	burned := make(chan error) // Anyone can redeem in many small sums, so the mints do not wait for the burns.
+	go func() { burned <- s.sendEach(ctx, burns) }()
+	mints, unread := s.mintsDue()
+	return errors.Join(unread, s.sendEach(ctx, mints), <-burned)
+}
+
+// mintsDue lists the mints that the feed does not show, by their names. The error tells of the locks that it has left out.
+func (s *issuer) mintsDue() (map[string]chain.Move, error) {
 	var locks map[string]json.RawMessage
 	if err := load("locks.json", &locks); err != nil {
-		return errors.Join(append(errs, err)...)
+		return nil, err
 	}
+	var errs []error
+	mints := map[string]chain.Move{}
 	for _, id := range slices.Sorted(maps.Keys(locks)) {
 		name := "lock " + id
 		if s.Minted[s.reference(name)] {
@@ -154,11 +155,27 @@ func (s *issuer) round(ctx context.Context) error {
 		}
 		// Rounding down leaves what is locked to cover the supply.
 		if units := new(big.Int).Div(cmp.Or(l.Wei, new(big.Int)), s.weiPerUnit()); units.Sign() > 0 && units.IsUint64() && l.To != (chain.Key{}) {
-			send(name, chain.Mint{To: l.To, Sum: s.Asset.Of(units.Uint64()).Sum(), MaxAccountFee: mostForAccounts})
+			mints[name] = chain.Mint{To: l.To, Sum: s.Asset.Of(units.Uint64()).Sum(), MaxAccountFee: mostForAccounts}
 		} else {
 			errs = append(errs, fmt.Errorf("%s: it has no recipient, or its sum cannot be minted", name))
 		}
 	}
+	return mints, errors.Join(errs...)
+}
+
+// sendEach lets one failure hold up no other move. It stops at a restore, since the books may then be undone.
+func (s *issuer) sendEach(ctx context.Context, moves map[string]chain.Move) error {
+	var errs []error
+	for name, move := range moves { // The order varies, so that no move is last in every round.
+		err := s.send(ctx, name, move)
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		}
+		if errors.Is(err, client.ErrRestored) || errors.Is(err, client.ErrUndone) || ctx.Err() != nil {
+			break
+		}
+	}
+	slices.SortFunc(errs, func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) }) // The same failures are logged only once.
 	return errors.Join(errs...)
 }
 

@@ -59,10 +59,10 @@ func (l *restoredAfterItsFeed) Submit(_ context.Context, r *api.SubmitRequest) (
 	return &api.SubmitResponse{Height: 50, Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: client.OrderOf(e).ID(), Height: 50})}}, nil
 }
 
-func TestNothingIsSentOnTheWordOfBooksThatARestoreHasUndone(t *testing.T) { // bug 5322
+// playRound has an issuer with one redemption due, and one lock, play a round.
+func playRound(t *testing.T, ledger api.LedgerHandler) error {
 	needs.RealClock(t)
 	t.Chdir(t.TempDir())
-	ledger := new(restoredAfterItsFeed)
 	_, handler := api.NewLedgerHandler(ledger)
 	server := httptest.NewServer(handler)
 	defer server.Close()
@@ -76,9 +76,35 @@ func TestNothingIsSentOnTheWordOfBooksThatARestoreHasUndone(t *testing.T) { // b
 	if err := errors.Join(err, os.WriteFile("locks.json", locks, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 	defer cancel()
-	if err := s.round(ctx); !errors.Is(err, client.ErrUndone) || ledger.taken.Load() > 0 {
+	return s.round(ctx)
+}
+
+func TestNothingIsSentOnTheWordOfBooksThatARestoreHasUndone(t *testing.T) { // bug 5322
+	ledger := new(restoredAfterItsFeed)
+	if err := playRound(t, ledger); !errors.Is(err, client.ErrUndone) || ledger.taken.Load() > 0 {
 		t.Errorf("it has sent %d moves, and ends with %v", ledger.taken.Load(), err)
+	}
+}
+
+// slowToBurn has lost no block, and is busy for burns until it has saved a mint.
+type slowToBurn struct{ restoredAfterItsFeed }
+
+func (*slowToBurn) History(context.Context, *api.HistoryRequest) (*api.HistoryResponse, error) {
+	return &api.HistoryResponse{Height: 50, Cursor: "50"}, nil
+}
+
+func (l *slowToBurn) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+	if e, _ := chain.DecodeEnvelope(r.Envelope); e.Moves[0].Kind() == chain.KindBurn && l.taken.Load() == 0 {
+		return &api.SubmitResponse{Height: 50, Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: client.OrderOf(e).ID(), Reason: chain.Busy})}}, nil
+	}
+	return l.restoredAfterItsFeed.Submit(ctx, r)
+}
+
+func TestBurnsThatFillARoundHoldUpNoMint(t *testing.T) { // bug 5400
+	ledger := new(slowToBurn)
+	if err := playRound(t, ledger); err != nil || ledger.taken.Load() != 2 {
+		t.Errorf("%d moves are saved, and it ends with %v", ledger.taken.Load(), err)
 	}
 }
