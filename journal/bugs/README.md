@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how the bug showed, its cause, its fix, its test and what the fix cost. The numbers have gaps.
-[The known issues](../../docs/known-issues.md) say which bugs are open today. Where many bugs had one cause, [the journal's index](../README.md) has the decision that removed it.
+[The known issues](../../README.md#known-issues) say which bugs are open today. Where many bugs had one cause, [the journal's index](../README.md) has the decision that removed it.
 
 - [1](bug-01-knocks-kept-for-later.md): whoever once held one path could keep a restarted validator out.
 - [2](bug-02-relays-shared-one-ticket.md): whoever held two paths could keep a validator from every relay.
@@ -743,3 +743,89 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [3900](../tests-that-failed-now-and-then.md#bug-3900-a-call-ended-without-its-result): `call` and `read` asked only once of a watcher that was behind.
 - [4060](../the-tests-that-ci-leaves-out.md#bug-4060-the-worst-attack-falls-a-block-short): the lab's worst attack falls a block short (open).
 - [4100](../the-whole-check-on-edition-5.md#bug-4100): giving up a recent block waits for the next snapshot (open).
+- [3013, the rest](bug-3013-letters-that-look-alike.md): a reference that only looked like a paid one was a new payment.
+- [3015, the rest](bug-3015-a-second-key-without-the-results.md): a second key paid a file again if its results were gone.
+- [5000](bug-5000-a-slow-seat-was-outvoted.md): a validator that was 52 ticks behind, and never away, was robbed.
+- [5001](bug-5001-a-seat-that-returned-was-outvoted.md): two honest seats took turns, and the one that had returned was robbed.
+- [5002](bug-5002-a-validator-that-stayed-behind-gave-no-vote.md): a validator that had been passed over, and stayed a little behind, gave no vote.
+- [5003](bug-5003-a-higher-budget-cut-the-grace.md): raising a budget cut the grace, and nothing said so.
+- [5004 to 5008](bug-5004-what-only-an-edition-can-mend.md): what the leader's policy cannot mend.
+- [5010](bug-5010-a-returned-disk-stopped-the-ledger.md): one recovered disk stopped the ledger, and served lost balances.
+- [5011](bug-5011-a-kept-backup-revived-a-payment.md): a kept backup called a lost payment final.
+- [5012](bug-5012-a-backup-took-lost-blocks.md): after a recovery, the scheduled backup took in the lost blocks.
+- [5013](bug-5013-a-strangers-verdict.md): 5013: after a restore, a waiting client got a stranger's verdict and result.
+- [5014](bug-5014-the-exchange-debited-another-sum.md): 5014: the example exchange debited $10 for a payment of $90.
+- [5015](bug-5015-a-retry-measured-from-a-lost-height.md): 5015: Go's `Retrying` paid an invoice twice after a restore.
+- [5016](bug-5016-the-highest-era-was-kept.md): 5016: a running Go client refused every receipt once the era had gone down.
+- [5017](bug-5017-a-symbol-named-another-asset.md): 5017: after a restore, a symbol could name another asset.
+- [5020](bug-5020-a-peers-old-retention.md): a replica went by what a peer once kept, and paid a reference twice.
+- [5021](bug-5021-recorded-rows-were-paid-again.md): `payout` paid rows again that its own record called paid.
+- [5022](bug-5022-an-overlapping-payout-erased-ids.md): a payout that had lost its link erased the ids that another run had written.
+- [5023](bug-5023-results-lost-another-keys-ids.md): `payout` erased another key's ids when the user followed its advice.
+- [5024](bug-5024-an-empty-currency-was-the-runs-asset.md): a row with an empty currency was paid in the run's asset.
+- [5025](bug-5025-a-title-in-yen-was-paid-in-dollars.md): a file whose title said yen was paid in dollars.
+- [5026](bug-5026-anything-was-taken-for-dollars.md): 5026: in plain JavaScript, `sumOf` turned 0.5 WETH into $500,000.
+- [5027](bug-5027-own-euros-were-credited-again.md): 5027: an address's own euros came back from an application as a credit.
+- [5028](bug-5028-a-limit-of-zero-was-none.md): 5028: a limit of 0 on the price of room was no limit.
+- [5029](bug-5029-one-percent-was-rounded-up.md): 5029: a fast exit of "at most 1%" cost 50%.
+- [5030](bug-5030-a-public-key-was-read-as-a-secret.md): `key show` took a public key for a secret.
+- [5031](bug-5031-a-build-overwrote-a-key.md): `app build -o` overwrote a secret key.
+- [5032](bug-5032-forgetting-relied-on-a-reload.md): the page erased a key while it said that the key was kept, and still paid.
+- [5033](bug-5033-a-key-was-sent-as-an-id.md): a secret key was sent in place of an id.
+- [5034](bug-5034-a-slow-signer-never-paid.md): with a slow signer, a payout signed for ever and paid nothing.
+- [5035](bug-5035-the-exchange-never-started-on-an-old-chain.md): 5035: on a chain that had pruned, the example exchange never credited a deposit.
+- [5036](bug-5036-one-lock-stopped-every-mint.md): 5036: one mistyped lock stopped all the example issuer's mints.
+- [5037](bug-5037-units-were-bare-numbers.md): `balance --json` and `payout --json` gave units that JavaScript rounds.
+- [5038](bug-5038-a-go-state-held-a-pointer.md): a Go application's stored slice was rewritten by the next caller.
+- [5039](bug-5039-an-alarm-showed-a-password.md): 5039: `gatherAlarms` gave out a watcher's password.
+- [5040](bug-5040-newest-first-left-out-payments.md): a watcher's feed, newest first, left out what applications had paid.
+- [5041](bug-5041-typescript-fell-back-to-the-ledgers-page.md): TypeScript's feed, newest first, fell back to the ledger's page.
+- [5042](bug-5042-an-applications-feed-was-cut-short.md): an application's feed was cut short in silence.
+- [5043](bug-5043-a-second-execution-erased-the-lists.md): a second execution erased the lists that let a feed skip epochs.
+- [5044](bug-5044-pruning-took-the-blocks-of-debts.md): pruning deleted the blocks of open debts.
+- [5045](bug-5045-the-pages-hid-other-assets.md): the pages hid a holder's euros, and a payment of them.
+- [5046](bug-5046-a-book-mixed-two-moments.md): a provider's `Book` gave figures that its account never had.
+- [5047](bug-5047-a-failed-fetch-was-unknown.md): 5047: `apps.call` paid, and then threw with no id while a watcher restarted.
+- [5048](bug-5048-a-reset-was-not-unavailable.md): 5048: a watcher that reset its connection was not asked again.
+- [5050](bug-5050-a-long-block-ended-each-leader.md): a long block ended each leader in turn.
+- [5051](bug-5051-one-sale-stopped-all-transfers.md): one sale stopped all transfers.
+- [5052](bug-5052-calls-starved-at-a-rate-of-zero.md): calls starved at a rate of zero.
+- [5053](bug-5053-the-rate-was-too-low-for-a-sale.md): the rate was too low for a sale.
+- [5054](bug-5054-full-blocks-delayed-payouts.md): full blocks delayed every payout.
+- [5055](bug-5055-deposits-at-an-epochs-limit.md): a deposit passed an epoch's limit, or stopped all transfers there.
+- [5056](bug-5056-a-forged-vote-counted-as-a-reply.md): a forged vote on an offer counted as a reply.
+- [5070](bug-5070-safe-to-stop-asked-another-chain.md): `safe-to-stop` approved stopping a chain's only validator.
+- [5071](bug-5071-an-admission-took-a-key-away.md): both of a seat's validators dropped its playing key.
+- [5076](bug-5076-a-paused-leader-reported-a-restore.md): a leader that woke from a pause logged that old disks had been put back.
+- [5200](bug-5200-a-validator-that-was-too-slow-kept-coming-back.md): a validator that could not keep up would have cost a window again and again.
+- [5201](bug-5201-an-old-leader-undid-the-policy-unseen.md): one replica of the last release undid the policy, and nothing showed it.
+- [5202](bug-5202-more-hashing-broke-a-stored-budget.md): counting the new hashing put a stored chain over its absence budget.
+- [5220](bug-5220-a-backup-of-a-lost-disk-that-was-never-started.md): a backup takes the blocks of a lost disk on which no replica has started.
+- [5240](bug-5240-a-full-guard-stops-calls.md): a full guard stops calls, and a drain slows all traffic.
+- [5241](bug-5241-sales-passed-higher-bids.md): sales passed higher bids that were larger.
+- [5260](bug-5260-a-balance-was-one-watchers-word.md): 5260: `balance` and `withdraw all` went by one watcher, though several were named.
+- [5280](bug-5280-a-signer-outlived-its-timeout.md): a signer that timed out at a terminal was not ended.
+- [5301](bug-5301-a-provider-trusted-a-notice-that-began-again.md): after an outage, a provider bought under a guest that it had not approved.
+- [5320](bug-5320-a-restore-erased-surviving-ids.md): a payout that met a restore erased the ids of rows that had survived it.
+- [5321](bug-5321-status-called-a-lost-move-saved.md): 5321: `status --wait` exited 4, "saved", for a transfer that a restore had lost.
+- [5322](bug-5322-the-issuer-burned-for-a-lost-redemption.md): 5322: the example issuer burned for a redemption that a restore had undone.
+- [5323](bug-5323-a-sale-counted-an-old-fee.md): 5323: after a rise of the fee, Go's `SellOnce` gave up more than `MostCost`.
+- [5324](bug-5324-a-gap-credited-a-sweep.md): 5324: after a gap, the example exchange credited a sweep to a customer.
+- [5325](bug-5325-a-dropped-address-kept-a-lost-credit.md): 5325: the example exchange kept a lost credit of an address that was no longer listed.
+- [5326](bug-5326-a-question-without-its-warning.md): 5326: with its output redirected, `unbond 10` asked about $10 and gave up the whole seat.
+- [5327](bug-5327-a-check-passed-an-unpayable-row.md): 5327: TypeScript's `checkPayout` passed a row to an address that can have no account.
+- [5328](bug-5328-a-restore-shortened-a-retry-span.md): 5328: after a restore, TypeScript dropped the guard from a retry that Go had stored.
+- [5329](bug-5329-an-order-was-given-back-to-another-customer.md): 5329: the example exchange gave an expired order back to the wrong customer.
+- [5330](bug-5330-transfer-exited-0-for-a-lost-move.md): 5330: `transfer` exited 0 after the ledger had told it of the restore that lost the transfer.
+- [5331](bug-5331-an-undone-sweep-still-counted.md): 5331: after a restore had undone a sweep, the example exchange no longer credited that address.
+- [5360](bug-5360-a-first-page-ended-below-the-floor.md): a feed's first page could end below the floor that it named.
+- [5361](bug-5361-ready-with-a-replaced-key.md): a validator said "ready" while a replaced key held its seat.
+- [5380](bug-5380-another-key-was-opened.md): loading a key opened another one.
+- [5381](bug-5381-another-browser-paid-again.md): a payment that was retried in another browser was made twice.
+- [5382](bug-5382-small-slips-of-the-pages.md): small slips of the pages.
+- [5383](bug-5383-a-named-payment-beyond-the-feed.md): the page does not warn of a named payment that many events have followed.
+- [5420](bug-5420-a-restart-forgot-a-dead-peers-retention.md): after a restart, nobody knew what a dead replica kept.
+- [5421](bug-5421-no-receipt-of-an-expiry.md): with mixed retentions and one replica down, no expiry had a receipt.
+- [5422](bug-5422-the-last-handshake-named-the-key.md): validators stayed "not ready", and named a replaced key.
+- [5423](bug-5423-a-refill-passed-for-a-loss.md): with `keep_from`, a replaced replica gave up the blocks of open debts.
+- [5424](bug-5424-a-dead-machine-stayed-connected.md): a successor whose machine had gone off counted as connected.

@@ -2,7 +2,7 @@
 //
 // Only the assertions that the bug breaks are marked. The test runs like any other, and
 // fails if anything else goes wrong. It also fails if the bug does not show, so that a
-// mark cannot outlive its bug. Each number has a line in docs/known-issues.md.
+// mark cannot outlive its bug. Each number has a line among the README's known issues.
 package known
 
 import (
@@ -23,7 +23,7 @@ func Bug(t testing.TB, number int) *Failure {
 	f := &Failure{t: t, number: number}
 	t.Cleanup(func() {
 		if !f.shown.Load() && !t.Failed() && !t.Skipped() {
-			t.Errorf("bug %d did not show; if it is fixed, remove this mark and its line in docs/known-issues.md", number)
+			t.Errorf("bug %d did not show; if it is fixed, remove this mark and its line in README.md", number)
 		}
 	})
 	return f

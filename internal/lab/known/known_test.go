@@ -65,7 +65,7 @@ func TestTheKnownIssuesAreExactlyTheBugsThatAreMarked(t *testing.T) {
 		return nil
 	})
 	if err == nil {
-		err = note(listed, line, filepath.Join(root, "docs/known-issues.md"))
+		err = note(listed, line, filepath.Join(root, "README.md"))
 	}
 	if err != nil {
 		t.Fatal(err)
