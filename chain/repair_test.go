@@ -58,3 +58,22 @@ func TestAChainOfOver400SeatsCanReachEdition5(t *testing.T) {
 	}
 	bug.Errorf("it can neither keep its seats nor give any up")
 }
+
+// An amendment that is no repair cannot help, since its notice stands still while there is a debt.
+func TestARepairThatBringsVotesCanKeepTheUsualGrace(t *testing.T) {
+	bug, old := known.Bug(t, 5003), &Terms{Constants: ReferenceContinuousOf(ProgressRules)}
+	for old.Constants.CensorshipBudget = 150; old.Constants.Validate() != nil; {
+		old.Constants.CensorshipBudget--
+	}
+	proposed := &Terms{Constants: old.Constants, WriteOff: []Key{{1}}}
+	proposed.Constants.Rules = KnownRules
+	proposed.Constants = proposed.Constants.WithWindowForVotes()
+	wanted := *proposed
+	wanted.Constants = proposed.Constants.WithUsualGrace()
+	if err := wanted.Constants.Validate(); err != nil || wanted.Constants.GraceIsShort() || !proposed.Repairs(old) {
+		t.Fatalf("the proposal is no repair, or no valid constants have the usual grace: %v", err)
+	}
+	if !wanted.Repairs(old) {
+		bug.Errorf("the repair has a grace of %d ticks, and with %d it is no repair", proposed.Constants.VoteTicks, wanted.Constants.VoteTicks)
+	}
+}

@@ -32,10 +32,13 @@ func (term *terminal) newKey(name string) string {
 }
 
 // deployChanger deploys testdata/change.c.
-func (term *terminal) deployChanger() string {
-	source, err := filepath.Abs("testdata/change.c")
+func (term *terminal) deployChanger() string { return term.deployTestdata("change") }
+
+// deployTestdata builds and deploys testdata/NAME.c, and returns the application's id.
+func (term *terminal) deployTestdata(name string) string {
+	source, err := filepath.Abs("testdata/" + name + ".c")
 	must(term.t, err)
-	return term.run("cp " + source + " .; kestrel app build change.c >/dev/null; kestrel app deploy change.app --json | jq -r .id")
+	return term.run(fmt.Sprintf("cp %s .; kestrel app build %[2]s.c >/dev/null; kestrel app deploy %[2]s.app --json | jq -r .id", source, name))
 }
 
 func TestEachCommandMovesAndShowsAnotherAsset(t *testing.T) {

@@ -247,8 +247,12 @@ func robbed(t *testing.T, meanwhile func(s *witnessedStream) (atTheRestore func(
 	s.awaitWitnessed()
 	atTheRestore()
 	putBack()
+	s.steal()
+	return s
+}
 
-	// The thief and all the other seats sign a theft in every epoch.
+// steal has the thief and all the other seats sign a theft in every epoch.
+func (s *witnessedStream) steal() {
 	s.trusting, s.votes = true, func(int) chain.Vote {
 		v := s.trueVote()
 		for i := range v.Epochs {
@@ -259,7 +263,6 @@ func robbed(t *testing.T, meanwhile func(s *witnessedStream) (atTheRestore func(
 	for i := range streamSeats {
 		s.seats = append(s.seats, s.seatOf(i, "liars", func(chain.Name) chain.Move { return nil }))
 	}
-	return s
 }
 
 func (s *witnessedStream) rekey() {

@@ -1,4 +1,4 @@
-# Bug 37: with one replica gone, two restarts leave four sound ones waiting (a limit)
+# Bug 37: with one replica gone, two restarts leave four sound ones waiting (open)
 
 **How it shows.** One replica is gone for good, and two others restart at once, or the power fails. The four that are left have lost nothing, but make no block until an operator starts the fifth, with an empty disk if need be.
 
@@ -16,5 +16,8 @@ Waiting for some time first does not help, because 5 may be cut off for any time
 The argument does assume that 1, 2 and 5 may save a block by themselves. The four could instead record that 5 is out, and not count it again until three of them had recorded its return. Then four reports would be enough.
 But if 5 had only been cut off, and came back after 3 and 4 had died, three running replicas that reach each other would make no block. That is promised too, so this would only move the halt.
 
-**The tests.** A marked test once demanded that the four go on, which the argument above rules out. It is now one of the README's limits, and two tests assert the safe behaviour in both cases.
-`TestFourReplicasNameTheFifthAndGoOnOnceItIsStartedEmpty` has the same faults as the marked one. `TestFourReplicasDoNotGoOnWithoutAnEntryThatOnlyTheFifthHas` plays the case that looks the same.
+**The tests.** A marked test once demanded that the four go on. It was removed because of the argument above, and two tests assert the safe behaviour in both cases.
+`TestFourReplicasNameTheFifthAndGoOnOnceItIsStartedEmpty` has the same faults as that one had. `TestFourReplicasDoNotGoOnWithoutAnEntryThatOnlyTheFifthHas` plays the case that looks the same.
+
+**Marked again.** A model's record of clients met the halt on real processes, and it does break the promise that any minority may be lost. `TestFourSoundReplicasGoOnAfterAPowerCut` shows it on whole replicas and a simulated clock: none of the four serves after a minute, and all do once the fifth starts, with nothing lost.
+A fix must bring knowledge from outside the four, or it fails the second test above.

@@ -15,3 +15,5 @@ So its proposal tells each signer the grace, and the constants for the next amen
 **The tests.** `TestInitNeverCutsTheGraceInSilence` and `TestAnAmendmentThatBringsVotesNeverCutsTheGraceInSilence`.
 
 **The cost.** Such a chain has a longer window, and so a longer bound. A script that founds a real chain with a short typed window must now type `vote_ticks`.
+
+**The repair's part is open,** and needs a new edition. `TestARepairThatBringsVotesCanKeepTheUsualGrace` is marked: the repair has a grace of 4 ticks, and the same terms with 30 are no repair.

@@ -12,5 +12,5 @@
 
 **Cost.** One call to the ledger, and only for a stored try in another asset than the command's.
 
-**Left.** A machine that stored nothing cannot know what the symbol meant, and `payout` does not make this check. No client can tell which bytes of a call's data are an account's index.
-An issuer's stop is a move like any other, and a restore that loses its block loses it.
+**Still open.** A machine that stored nothing cannot know what the symbol meant, and `payout` does not make this check. `TestNoRetryPaysInTheAssetThatARestoreGaveItsSymbol` is marked, and shows both on a real chain.
+The same reading found [bug 5493](bug-5493-a-resent-call-pays-a-stranger.md), of an index in a call's data, and [bug 5494](bug-5494-a-restore-loses-an-issuers-stop.md), of an issuer's stop.

@@ -20,3 +20,5 @@ The watcher finds the call in the key's feed of dollars, where the ledger lists 
 Until all of a client's watchers are upgraded, they disagree about such an adjustment, and its feed stops there.
 
 **Left.** A call by one address of an exchange that pays another of them is a credit there, in dollars too. A watcher does not know which keys have one owner.
+
+That part is open, and marked in `TestWhatOneOfAnOwnersAddressesPaysAnotherThroughAnApplicationIsNoCredit`. `Credit` is told both addresses. It leaves out a transfer between them, and counts the same money when an application passes it on.

@@ -14,3 +14,5 @@ A watcher that is down or behind is passed over, as bug 2545 asks, and one that 
 **Cost.** One more call to the ledger. A watcher that hangs delays either command by five seconds, and one that lies makes it fail.
 
 **Left.** TypeScript's `balance`, and so the page, is still one watcher's word, as its documents say.
+
+That part is open, and marked in `TestTypeScriptsBalanceIsNotOneWatchersWord`. A liar that is named first makes $1,000,000 read as 7 cents. The test calls the client, and does not open the page.

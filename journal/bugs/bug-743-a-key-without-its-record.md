@@ -21,3 +21,6 @@ Both `found` and `recover` also note the founding whenever they see a chain that
 | Draw the chain's id at the founding | Old orders would be void, but only because it is another chain, which `kestrel init` gives today. No settings or clients could name the id beforehand. |
 
 **The test** is `TestAKeyWithoutItsRecordDoesNotFoundAChainAgain`.
+
+**What is left is marked** in `TestAnEarlyCopyOfTheAuthoritysRecordDoesNotFoundAChainAgain`, on real processes. With the early copy, `kestrel found` needs no `--again`, and one named payment is made in both histories.
+`found` could refuse while a witness holds a head. That has not been tried, and the test's chain has no witnesses.

@@ -10,3 +10,6 @@ So both pay, or both refuse. Refusing means refusing every new name until the lo
 A caller that knows when its payment was first due can set `retrySpan` from that.
 
 **The tests** are `TestARetryIsRefusedOnceTheMemoryHasShrunkPastItsFirstTry` and `TestAPayoutIsNotPaidAgainThoughTheMemoryIsShorterThanItWasTold`. Each fails if the replica ignores the span.
+
+**Still open,** for a machine that stored nothing. `TestANameIsNotPaidAgainOnceTheLedgerHasForgottenIt` is marked. A new client's retry gets the receipt of block 5 while that is kept, and is paid again once it is pruned.
+A name that carried its date could be refused when it is older than the memory. That has not been tried.

@@ -8,3 +8,5 @@ So after one key was replaced without the record, as on any chain of an earlier 
 **What is left.** Whoever certifies every replica again as generation 1, into an empty record, has done just what a first founding does. Nothing can tell the two apart.
 
 **The test.** `TestARecordThatWasBegunAfterTheFoundingDoesNotFoundAChainAgain` failed before.
+
+**What is left is marked** in `TestARecordInWhichEveryReplicaIsCertifiedAnewDoesNotFoundAChainAgain`, on real processes. `kestrel found` needs no `--again`, and one named payment is made in both histories.

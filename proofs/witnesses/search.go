@@ -50,6 +50,11 @@ func (m *model) steps(old bool) []step {
 	return steps
 }
 
+// watchedSteps are all the steps, and the making of the block whose loss is looked for.
+func (m *model) watchedSteps() []step {
+	return append(m.steps(true), step{"the watched block is committed", m.makeBlock})
+}
+
 type result struct {
 	failure string
 	trace   []string // a shortest way to the failure
@@ -117,7 +122,6 @@ func (m *model) tidy(s *state) {
 // run makes the searches that could find the wanted failure, which is all three if none is wanted.
 // No rule depends on the watched block, so only the search for harm has one.
 func (m *model) run(want string) (all result) {
-	watching := append(m.steps(true), step{"the watched block is committed", m.makeBlock})
 	for _, c := range []struct {
 		finds []string
 		steps []step
@@ -125,7 +129,7 @@ func (m *model) run(want string) (all result) {
 	}{
 		{[]string{waits, deadSeat, delayed}, m.steps(false), m.powerCut},
 		{[]string{stuck}, m.steps(true), m.heal},
-		{[]string{theft, outvoted, enacted, unnoticed}, watching, func(s *state) string { return m.harm(s, want) }},
+		{[]string{theft, outvoted, enacted, unnoticed}, m.watchedSteps(), func(s *state) string { return m.harm(s, want) }},
 	} {
 		if all.failure == "" && (want == "" || slices.Contains(c.finds, want)) {
 			r := m.search(c.steps, c.check)
