@@ -114,6 +114,33 @@ func TestANilPointerIsAFaultInGo(t *testing.T) { // bug 3520
 }
 
 // Bug 5038.
+func TestGoChecksTheStateInJustTheFilesThatItBuilds(t *testing.T) { // bug 5446
+	dir := filepath.Join(t.TempDir(), "job[1]")
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("TMPDIR", dir)
+	build := func(onChain, onHost string) error {
+		var paths []string
+		for i, source := range []string{
+			inMain("", "_ = app.State[state]()"), "//go:build riscv64\n\npackage main\n\ntype state " + onChain, "//go:build !riscv64\n\npackage main\n\ntype state " + onHost,
+		} {
+			paths = append(paths, filepath.Join(dir, fmt.Sprintf("%d.go", i)))
+			if err := os.WriteFile(paths[i], []byte(source), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_, err := appbuild.BuildGo(t.Context(), paths, t.Output())
+		return err
+	}
+	if err := build("uint64", "string"); err != nil {
+		t.Errorf("a pointer in a file that is not built gives %v", err)
+	}
+	if err := build("string", "uint64"); err == nil || !strings.Contains(err.Error(), "can hold a pointer") {
+		t.Errorf("a pointer in a file that is built gives %v", err)
+	}
+}
+
 func TestGoRefusesAStateThatCanHoldAPointer(t *testing.T) {
 	for state, held := range map[string]string{
 		"struct{ set bool; word []byte }": "[]byte",

@@ -14,8 +14,9 @@ import (
 	"strings"
 )
 
-// exportFormat has `go list` print, for each package, its path and the file that describes its types.
-const exportFormat = "{{.ImportPath}} {{.Export}}"
+// exportFormat has `go list` print, for each package that is imported, its path and the file that describes its types.
+// For the application it prints "main" and the sources that are built, which are those whose build constraints hold.
+const exportFormat = `{{if .DepOnly}}{{.ImportPath}} {{.Export}}{{else}}main {{join .GoFiles " "}}{{end}}`
 
 // checkState refuses an application whose lasting state can hold a pointer. That would point into one call's memory,
 // which the next call overwrites. The sources in dir have been compiled, and exports is the list in exportFormat.
@@ -25,11 +26,11 @@ func checkState(dir string, exports []byte) error {
 		path, file, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
 		exported[path] = file
 	}
-	names, _ := filepath.Glob(filepath.Join(dir, "source*.go")) // The pattern is sound.
+	names := strings.Fields(exported["main"])
 	positions, files := token.NewFileSet(), make([]*ast.File, len(names))
 	for i, name := range names {
 		var err error
-		if files[i], err = parser.ParseFile(positions, name, nil, parser.SkipObjectResolution); err != nil {
+		if files[i], err = parser.ParseFile(positions, filepath.Join(dir, name), nil, parser.SkipObjectResolution); err != nil {
 			return err
 		}
 	}
