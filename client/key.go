@@ -32,6 +32,9 @@ func NewKey(path string) (ed25519.PrivateKey, error) {
 // owner can read. It never overwrites a file, which might hold another key.
 // If the writing fails, it leaves no file.
 func WriteKey(path string, secret ed25519.PrivateKey) error {
+	if namedAsPublic(path) {
+		return fmt.Errorf("%s is named as a public key, and would hold a secret; give it another name", path)
+	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return fmt.Errorf("making the key file: %w", err)
@@ -76,7 +79,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is not a key file, which holds a secret as 64 hexadecimal digits; %s", path, aboutPublicKeys)
 	}
 	// A public key can be written as just such digits. Anyone could sign for the address whose secret it was taken for.
-	if strings.EqualFold(filepath.Ext(path), ".pub") {
+	if namedAsPublic(path) {
 		return nil, fmt.Errorf("%s is named as a public key, and its digits would be read as a secret; %s, and a secret needs another name", path, aboutPublicKeys)
 	}
 	if info.Mode().Perm()&0o077 != 0 {
@@ -84,5 +87,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
 }
+
+func namedAsPublic(path string) bool { return strings.EqualFold(filepath.Ext(path), ".pub") }
 
 const aboutPublicKeys = "a public key must be in PEM, as openssl pkey -pubout writes it"

@@ -55,6 +55,9 @@ func readStart(path string) ([]byte, error) {
 // storedName matches the command's own names in a directory of orders. The user may have chosen one that holds other files too.
 var storedName = regexp.MustCompile(`^(chain|references|(outcomes|payouts)-[[:xdigit:]]{64}|.*\.(json|finished|rejected|lock))$`)
 
+// issuedName matches the files of an authority's record, which may lie anywhere, and without its key.
+var issuedName = regexp.MustCompile(`^(replica-\d+-generation-\d+\.json|founded-[[:xdigit:]]{64}|witnesses-[[:xdigit:]]{64}-\d+)$`)
+
 // storeOf returns the directory of orders, or the authority's record, of which a path is or would be a part. It is empty if there is none.
 func storeOf(path string) string {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
@@ -63,17 +66,27 @@ func storeOf(path string) string {
 		path = filepath.Join(dir, filepath.Base(path))
 	}
 	path, _ = filepath.Abs(path) // Without a working directory, nothing can be written there either.
+	if issuedName.MatchString(filepath.Base(path)) {
+		return filepath.Dir(path)
+	}
 	for dir := filepath.Dir(path); dir != path; path, dir = dir, filepath.Dir(dir) {
-		if strings.HasSuffix(dir, ".issued") || storedName.MatchString(filepath.Base(path)) && holdsOrders(dir) {
+		if isBesideKey(dir, ".issued") || storedName.MatchString(filepath.Base(path)) && holdsOrders(dir) {
 			return dir
 		}
 	}
 	return ""
 }
 
-// holdsOrders goes by a directory's name, or by the file that says which chain its orders are for.
+// isBesideKey reports whether a directory is named after a file beside it. The suffix alone may be a user's own, as in invoices.issued.
+func isBesideKey(dir, suffix string) bool {
+	keyFile, named := strings.CutSuffix(dir, suffix)
+	info, err := os.Stat(keyFile)
+	return named && err == nil && !info.IsDir()
+}
+
+// holdsOrders goes by a directory's place, or by the file that says which chain its orders are for.
 func holdsOrders(dir string) bool {
-	if strings.HasSuffix(dir, ".orders") {
+	if isBesideKey(dir, ".orders") {
 		return true
 	}
 	pin := filepath.Join(dir, "chain")

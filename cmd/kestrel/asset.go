@@ -67,10 +67,7 @@ type assetMintCmd struct {
 }
 
 func (c *assetMintCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	to, err := c.orOwn(c.To)
-	if err != nil {
-		return err
-	}
+	to := orSigner(c.To, w)
 	return c.send(ctx, w, chain.Mint{To: to, Tag: c.use(w)})
 }
 

@@ -22,10 +22,7 @@ type depositCmd struct {
 func (c *depositCmd) Validate() error { return c.check(c.Amount) }
 
 func (c *depositCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	to, err := c.orOwn(c.To)
-	if err != nil {
-		return err
-	}
+	to := orSigner(c.To, w)
 	providers, err := c.providers(c.CA, w)
 	if err != nil {
 		return err

@@ -27,6 +27,17 @@ func TestABuildOverwritesNoKeyAndNoStoredOrder(t *testing.T) { // bug 5031
 	term.run("tar -c a.* own *.der windows.key | sha256sum | cmp - sum")
 }
 
+func TestAFolderIsNoStoreByItsNameAlone(t *testing.T) { // bug 5442
+	term := startChain(t)
+	id := anID.FindString(term.run("kestrel pay " + term.payroll(1) + " 2"))
+	term.run("mkdir -p invoices invoices.issued/2027 purchase.orders; mv rows.csv invoices.issued/2027")
+	term.run("for run in 1 2; do kestrel payout invoices.issued/2027/rows.csv; kestrel receipt " + id + " --out purchase.orders/7.json; done")
+	// A record whose key is elsewhere is known by its files' names.
+	term.run("cp -r authority.key.issued record")
+	term.fail("kestrel receipt "+id+" --out record/replica-1-generation-*.json", "overwrite")
+	term.fail("kestrel receipt "+id+" --out record/founded-$(cat treasury.key.orders/chain)", "overwrite")
+}
+
 func TestNoOutputReplacesAKeysOrders(t *testing.T) { // bug 5031
 	term := startChain(t)
 	id := anID.FindString(term.run("kestrel pay " + term.payroll(1) + " 2 --reference rent"))
@@ -65,4 +76,10 @@ func TestAPublicKeyIsNotTakenForASecret(t *testing.T) { // bug 5030
 	}
 	term.fail("$kestrel key show other", "is not a key file", "PEM")
 	term.fail("chmod 644 digits; $kestrel key show digits", "read as a secret key", "PEM")
+}
+
+func TestNoSecretIsWrittenUnderAPublicKeysName(t *testing.T) { // bug 5445
+	term := offline(t)
+	term.fail("$kestrel key new me.pub", "named as a public key")
+	term.run("test ! -e me.pub")
 }

@@ -100,3 +100,7 @@ func TestTheAuthorityAndTheCouncilSignWithAnOutsideSigner(t *testing.T) {
 	restart("rm -r cluster/replica[23]/data")
 	term.run("$kestrel recover --yes", "The ledger goes on")
 }
+
+func TestAnEmptyFlagOverridesTheSignerInTheEnvironment(t *testing.T) { // bug 5443
+	startChain(t).run("export KESTREL_SIGNER_COMMAND=false; kestrel deposit 2 --signer-command=; kestrel withdraw 1 --signer-command= --wait", "The money is in the recipient's account")
+}

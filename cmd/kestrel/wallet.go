@@ -139,7 +139,15 @@ func (f signFlags) ProvideWallet(ctx context.Context) (*wallet.Wallet, error) {
 	return w, err
 }
 
-// orOwn is the account that was named, or else that of the key file.
+// orSigner is the account that was named, or else the one that signs.
+func orSigner(named *chain.Key, w *wallet.Wallet) chain.Key {
+	if named != nil {
+		return *named
+	}
+	return w.Key()
+}
+
+// orOwn is the account that was named, or else that of the key file. It is for a command that does not sign.
 func (f walletFlags) orOwn(named *chain.Key) (chain.Key, error) {
 	if named != nil {
 		return *named, nil

@@ -73,10 +73,7 @@ func (c *withdrawCmd) sum(ctx context.Context, w *wallet.Wallet) (chain.Sum, err
 
 func (c *withdrawCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wallet) error {
 	w.FeeFromKestrel = c.FeeFromKestrel
-	to, err := c.orOwn(c.To)
-	if err != nil {
-		return err
-	}
+	to := orSigner(c.To, w)
 	sum, err := c.sum(ctx, w)
 	if err != nil {
 		return err

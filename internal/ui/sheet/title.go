@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // title is text that is outside the payments.
@@ -26,9 +27,24 @@ var (
 
 // asWords puts text on one line, without its separators, its quotation marks, or what a terminal would not show.
 func asWords(text string) string {
-	return strings.Join(strings.FieldsFunc(text, func(r rune) bool {
+	return strings.Join(strings.FieldsFunc(spellBadBytes(text), func(r rune) bool {
 		return !unicode.IsGraphic(r) || unicode.IsSpace(r) || strings.ContainsRune(separators+`"\`, r)
 	}), " ")
+}
+
+// spellBadBytes writes each byte that is not UTF-8 as <e4>. A flag cannot hold the byte, and one mark for all would make € and £ the same.
+func spellBadBytes(text string) string {
+	var spelt strings.Builder
+	for len(text) > 0 {
+		r, size := utf8.DecodeRuneInString(text)
+		if r == utf8.RuneError && size == 1 {
+			fmt.Fprintf(&spelt, "<%x>", text[0])
+		} else {
+			spelt.WriteRune(r)
+		}
+		text = text[size:]
+	}
+	return spelt.String()
 }
 
 // titleAbove is all that stands above a header. It is read as plain text, since it need not be well formed.

@@ -55,6 +55,14 @@ func TestATitleMustBeAcknowledgedUnlessEveryRowNamesItsCurrency(t *testing.T) { 
 	expect(t, inDollars, "sep=,\n\n,,,\n"+withCurrency+"a,@,5.00,\n", nil)
 }
 
+// Excel saves plain CSV in a code page, and a flag can hold only UTF-8.
+func TestATitleThatIsNotUTF8CanBeAcknowledged(t *testing.T) { // bug 5444
+	const rows, shown = "\nreference;to;amount\na;@;5,00\n", "M<e4>rz in <80>"
+	expect(t, euros, "M\xe4rz in \x80"+rows, nil, "--ignore-title='"+shown+"'")
+	expect(t, euros, "M\xe4rz in \x80"+rows, []string{shown})
+	expect(t, euros, "M\xe4rz in \xa3"+rows, []string{shown, "M\ufffdrz in \ufffd"}, "<a3>")
+}
+
 func TestATotalInAnotherCurrencyIsRefused(t *testing.T) { // bug 5025
 	const rows = "reference,to,amount,currency,tag\na,@,100.00,,\nb,@,50.00,,\n"
 	for total, complaint := range map[string]string{
