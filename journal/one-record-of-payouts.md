@@ -34,6 +34,8 @@ It cannot be only an output, since it is all that two keys share.
 
 The report can now be the only copy of an id while it is rewritten. A rename would lose its owner and links again (bug 2823), so the new text goes to a draft beside it first. The next run of any key copies the draft in, if the report is a part of it.
 
+While the record cannot be written, a report that has ids is rewritten only to add one, as before (bug 3101).
+
 ## The seeded test
 
 `TestPayoutsAgainstAModelOfWhatWasPaid` plays 40 steps for each seed, with two keys, two machines for each, and two reports. The ledger is a small fake with no guard but its memory of references. The code of 727021fe failed 60 seeds of 60.

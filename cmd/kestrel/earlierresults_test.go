@@ -25,14 +25,16 @@ func TestResultsAreNotRewrittenUntilTheRecordHasTheirIDs(t *testing.T) { // bug 
 	term := startChain(t)
 	shop := term.payroll(2)
 	term.run("kestrel payout rows.csv --wait; cp rows.results.csv whole; echo new," + shop + ",1.00 >>rows.csv")
+	term.logAsBefore()
 	record := term.run("echo treasury.key.orders/outcomes-*")
 	term.exits(1, "rm -r "+record+"; kestrel payout rows.csv --timeout 1s --replicas "+silentWatcher(t), "left as they were")
 	term.run("cmp whole rows.results.csv")
 
 	// A link that leads nowhere takes no file, as a full disk takes none.
-	term.exits(1, "ln -s nowhere "+record+"; kestrel payout rows.csv --wait", "recording the results", "left as they were")
+	term.exits(1, "ln -s nowhere "+record+"; kestrel payout rows.csv --wait", "sent nothing", "left as they were")
 	term.run("cmp whole rows.results.csv")
-	term.run("rm "+record+"; kestrel payout rows.csv; grep -c ,paid, rows.results.csv", "Saved before: 3 rows", "\n3")
+	term.holds(shop, 3)
+	term.run("rm "+record+"; kestrel payout rows.csv --wait; grep -c ,paid, rows.results.csv", "Saved before: 2 rows", "\n3")
 	term.holds(shop, 4)
 }
 

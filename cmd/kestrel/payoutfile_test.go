@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 func TestTheNextRunMendsResultsThatWereTornThoughTheLedgerIsDown(t *testing.T) { // bugs 2542 and 2823
@@ -17,10 +18,19 @@ func TestTheNextRunMendsResultsThatWereTornThoughTheLedgerIsDown(t *testing.T) {
 	}
 }
 
+// logAsBefore writes the log of references that release fb3032d8 kept of a payroll of two rows, which rows.results.csv has.
+func (term *terminal) logAsBefore() {
+	key := chain.KeyOf(term.secret(setup.TreasuryKey))
+	first, second := chain.HashReference(key, "row-1"), chain.HashReference(key, "row-2")
+	term.run(`logs=treasury.key.orders/payouts-$(cat treasury.key.orders/chain); mkdir $logs
+		printf '` + hexEscapes(append(first[:], second[:]...)) + `' >$logs/$(sed -n 2p rows.results.csv | cut -d, -f7)-A`)
+}
+
 func TestResultsThatAnEarlierReleaseWroteKeepTheirIDs(t *testing.T) {
 	term := startChainWith(t, withShortOrders)
 	term.payroll(2)
 	term.run("kestrel payout rows.csv --wait; cp rows.results.csv whole; rm -r treasury.key.orders/outcomes-*")
+	term.logAsBefore()
 	term.exits(1, "kestrel payout rows.csv --timeout 1s --replicas "+silentWatcher(t))
 	term.run("cmp whole rows.results.csv")
 	term.awaitBlocks(61)

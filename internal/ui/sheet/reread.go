@@ -7,10 +7,16 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
+// Line is a row that Reread has read.
+type Line struct {
+	Cells []string
+	Text  string // all of it, as it stands in the file
+}
+
 // Reread reads a file that Write has made, and that a spreadsheet may have saved since. It gives each row's cells in the order of
 // the names. The header must have the needed ones. The rest of the text is unread: a row that is malformed,
 // one that was cut before its last cell, and whatever has no header above it.
-func Reread(file []byte, names []string, needed ...string) (rows [][]string, unread string) {
+func Reread(file []byte, names []string, needed ...string) (rows []Line, unread string) {
 	text := decode(file)
 	for _, separator := range separators {
 		records := split(text, separator)
@@ -25,15 +31,16 @@ func Reread(file []byte, names []string, needed ...string) (rows [][]string, unr
 		records = append(records, record{line: len(lines) + 1})
 		for i := at + 1; i < len(records)-1; i++ {
 			r := records[i]
+			own := lines[r.line-1 : records[i+1].line-1]
 			if r.err != nil || r.unended && len(r.cells) < len(header) {
-				passed = append(passed, lines[r.line-1:records[i+1].line-1]...)
+				passed = append(passed, own...)
 				continue
 			}
 			cells := make([]string, len(names))
 			for i, name := range names {
 				cells[i] = r.cell(column(header, name))
 			}
-			rows = append(rows, cells)
+			rows = append(rows, Line{cells, strings.Join(own, "")})
 		}
 		return rows, strings.Join(passed, "")
 	}

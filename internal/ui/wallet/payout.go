@@ -53,6 +53,7 @@ type RowResult struct {
 
 	payment       string      // from hashOfPayment
 	stored        stored      // what the record has
+	ordered       bool        // A command with --reference has stored an order for this very payment.
 	reported      reportLines // the report's lines that have an id, its reference and its recipient
 	lookAlikes    reportLines // those that have a reference which only looks like its own
 	paidOtherwise bool        // It has been saved, but not as a payment that this key has.
@@ -128,7 +129,7 @@ func (w *Wallet) writeReport(ctx context.Context, out *ReportFile, all []*RowRes
 		if rec != nil {
 			_ = rec.catchUp() // What this run knows is still true, and the report's own ids stay in any case.
 		}
-		text = deriveReport(file, all)
+		text = deriveReport(file, all, rec != nil && rec.incomplete)
 		return text, nil
 	})
 	switch {
@@ -215,7 +216,7 @@ func (w *Wallet) preparePayout(ctx context.Context, rec *record, status *api.Sta
 		err = w.heedReport(ctx, all)
 	}
 	if err == nil {
-		err = w.heedOtherKeys(ctx, status, all)
+		err = w.heedOtherKeys(ctx, status, all, false)
 	}
 	if err != nil {
 		for _, r := range having(all, rowUnsent) { // The ledger lacks these, but may have forgotten them.
@@ -262,7 +263,7 @@ func (w *Wallet) preparePayout(ctx context.Context, rec *record, status *api.Sta
 	if err := w.addToRecord(ctx, rec, status, due, true); err != nil {
 		return errUnusable(err)
 	}
-	return cmp.Or(w.heedOtherKeys(ctx, status, due), problemsOf(due))
+	return cmp.Or(w.heedOtherKeys(ctx, status, due, true), problemsOf(due))
 }
 
 // accountsOpenedBy counts all the accounts that some rows would open, and the most that one recipient needs.

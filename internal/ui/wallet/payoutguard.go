@@ -58,6 +58,9 @@ func (w *Wallet) triesOfOrders(j *job, r *RowResult) (tries []client.Try, _ erro
 		return nil, errUnusable(err)
 	}
 	for _, k := range append(orders, j.older...) {
+		if m, ok := k.Move.(chain.Withdraw); ok && m.To == r.To && m.Tag == r.Tag && chain.SumOf(m) == r.value().Sum() {
+			r.ordered = true
+		}
 		if slices.Contains(client.References(w.Key(), r.Reference), k.Reference) {
 			tries = append(tries, k.Try(j.status.Constants))
 		} else {

@@ -48,8 +48,7 @@ func (w *Wallet) notePayer(id chain.ID) (done func()) {
 // otherPayer is what a note says of another key. Its wallet cannot sign.
 type otherPayer struct {
 	Wallet
-	hasRecord bool
-	notePath  string
+	notePath string
 }
 
 // running reports whether a payout of the key is under way.
@@ -62,13 +61,13 @@ func (p *otherPayer) running() (bool, error) {
 
 // heedOtherKeys stops each row that another key has paid, or may have: with the same reference, recipient, amount and tag.
 // A run calls it again once it has stored its own tries. So of two runs at once, at least one learns of the other.
-func (w *Wallet) heedOtherKeys(ctx context.Context, status *api.StatusResponse, rows []*RowResult) error {
+// That second look need only be at the rows that the other keys' records have.
+func (w *Wallet) heedOtherKeys(ctx context.Context, status *api.StatusResponse, rows []*RowResult, onlyRecorded bool) error {
 	if w.PayersDir == "" {
 		return nil
 	}
 	dir := filepath.Join(w.PayersDir, status.ChainID().String())
-	notes, _ := os.ReadDir(dir)      // If that cannot be used, notePayer has said so.
-	searched := map[chain.Key]bool{} // The ledger has been asked about every row of these.
+	notes, _ := os.ReadDir(dir) // If that cannot be used, notePayer has said so.
 	for _, note := range notes {
 		var key chain.Key
 		address, _, _ := strings.Cut(note.Name(), "-")
@@ -77,10 +76,9 @@ func (w *Wallet) heedOtherKeys(ctx context.Context, status *api.StatusResponse, 
 		}
 		other := &otherPayer{Wallet: *w, notePath: filepath.Join(dir, note.Name())}
 		orders, err := os.ReadFile(other.notePath)
-		other.Signer, other.OrdersDir, other.hasRecord = signer.Command{Key: key}, string(orders), exists(string(orders))
-		if due := having(rows, rowUnsent); err == nil && len(due) > 0 && (other.hasRecord || !searched[key]) {
-			searched[key] = searched[key] || !other.hasRecord
-			err = other.stopWhatItPaid(ctx, status, due)
+		other.Signer, other.OrdersDir = signer.Command{Key: key}, string(orders)
+		if due := having(rows, rowUnsent); err == nil && len(due) > 0 {
+			err = other.stopWhatItPaid(ctx, status, due, onlyRecorded)
 		}
 		if err != nil {
 			return fmt.Errorf("asking whether another key has paid the rows: %w; if that key's payments are others, pass --ignore-key %s", err, key)
@@ -89,17 +87,18 @@ func (w *Wallet) heedOtherKeys(ctx context.Context, status *api.StatusResponse, 
 	return nil
 }
 
-// stopWhatItPaid takes another wallet's rows. It asks the ledger about those that are in its own record, or about all if that has gone.
-func (p *otherPayer) stopWhatItPaid(ctx context.Context, status *api.StatusResponse, rows []*RowResult) error {
+// stopWhatItPaid takes another wallet's rows. Its record cannot show that it has not paid one:
+// it may have done so by another command or on another machine, and the directory may since have become another key's.
+func (p *otherPayer) stopWhatItPaid(ctx context.Context, status *api.StatusResponse, rows []*RowResult, onlyRecorded bool) error {
 	own, rowOf := make([]*RowResult, len(rows)), make(map[*RowResult]*RowResult, len(rows))
 	for i, r := range rows {
 		own[i] = p.newRowResult(r.asRow())
 		rowOf[own[i]] = r
 	}
-	if p.hasRecord {
-		if _, err := p.readRecord(status.ChainID(), own); err != nil {
-			return err
-		}
+	if _, err := p.readRecord(status.ChainID(), own); err != nil {
+		return err
+	}
+	if onlyRecorded {
 		own = slices.DeleteFunc(own, func(r *RowResult) bool { return len(r.stored.tries) == 0 })
 	}
 	// This comes before the ledger is asked, since that run may save its rows and end at any moment.
@@ -107,7 +106,7 @@ func (p *otherPayer) stopWhatItPaid(ctx context.Context, status *api.StatusRespo
 	if err != nil {
 		return err
 	}
-	if err := p.lookUpRows(ctx, own, rowUnknown); err != nil {
+	if err := p.lookUpRows(ctx, own, rowUnsent); err != nil {
 		return err
 	}
 	if err := p.dateRows(ctx, status, own); err != nil {
@@ -118,9 +117,9 @@ func (p *otherPayer) stopWhatItPaid(ctx context.Context, status *api.StatusRespo
 		switch {
 		case r.Result == rowSaved || r.Result == rowPaid:
 			what = "has paid it, as " + r.ID
-		case r.Result == rowForgotten && r.stored.same && r.stored.last.Result != rowRejected:
+		case r.Result == rowForgotten && (r.stored.same || r.ordered) && r.stored.last.Result != rowRejected:
 			what = "has sent it, longer ago than the ledger remembers"
-		case running && r.Result == rowUnknown && r.stored.same:
+		case running && r.Result == rowUnsent && r.stored.same:
 			return fmt.Errorf("a run of that key may be sending row %d, so wait for it to end", rowOf[r].Row)
 		default:
 			continue

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
@@ -23,6 +25,47 @@ func TestASecondKeyOfOneUserDoesNotPayAFileAgainWithoutItsResults(t *testing.T) 
 				second := s.run.elsewhere().byAnotherKey()
 				s.stops(second, "--ignore-key")
 				// The same references are no sign of a payment of another sum.
+				second.rows = rowsNamed("a")
+				second.rows[0].Amount++
+				s.pays(second)
+			})
+		})
+	}
+}
+
+func TestASecondKeyIsStoppedByAPaymentThatTheFirstKeysRecordLacks(t *testing.T) { // bug 5440
+	for name, pay := range map[string]func(s payoutScene, second *payoutRun){
+		"the second key has taken the place of the first": func(s payoutScene, second *payoutRun) {
+			s.pays(s.run)
+			noError(s.T, os.Rename(s.run.orders, s.run.orders+"-retired"))
+			second.orders = s.run.orders
+		},
+		"it was made on another machine": func(s payoutScene, _ *payoutRun) {
+			s.run.orders, s.run.payers = s.run.orders+"-far", ""
+			s.pays(s.run)
+		},
+		"a command with a reference made it, and the ledger has forgotten": func(s payoutScene, _ *payoutRun) {
+			w := s.run.wallet(s.ledger, soundLink)
+			w.Reference = "a"
+			status, err := w.Ledger.Status(s.Context())
+			noError(s.T, err)
+			order, err := w.Ledger.Prepare(s.Context(), w.Key(), chain.Withdraw{To: fakePayee, Amount: 100})
+			noError(s.T, err)
+			order.Reference = client.FirstReference(w.Key(), "a")
+			file, err := w.keep(&job{status: status}, order)
+			noError(s.T, err)
+			file.release()
+			s.ledger.pass(2 * fakeMemory)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playPayouts(t, func(s payoutScene) {
+				s.run.payers = filepath.Join(filepath.Dir(s.run.orders), "home")
+				earlier, second := s.run, s.run.elsewhere().byAnotherKey()
+				earlier.rows = rowsNamed("earlier")
+				s.pays(earlier)
+				pay(s, &second)
+				s.stops(second, "--ignore-key")
 				second.rows = rowsNamed("a")
 				second.rows[0].Amount++
 				s.pays(second)

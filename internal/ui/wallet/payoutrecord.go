@@ -59,6 +59,7 @@ type record struct {
 	byPayment   map[string]*RowResult
 	read        map[string]bool // the names of the files that have been read
 	last        int             // the highest of their numbers
+	incomplete  bool            // The rows have taken entries that could not be stored.
 }
 
 const entriesSuffix = ".rows"
@@ -187,9 +188,15 @@ func (w *Wallet) addToRecord(ctx context.Context, rec *record, status *api.Statu
 	}
 	if text == nil {
 		return nil
-	} else if err != nil {
-		return err
+	} else if err == nil {
+		err = rec.add(text)
 	}
+	rec.incomplete = rec.incomplete || err != nil
+	return err
+}
+
+// add stores the next file. The caller has the lock, and has caught up.
+func (rec *record) add(text []byte) error {
 	name := fmt.Sprintf("%010d%s", rec.last+1, entriesSuffix)
 	file, err := create(filepath.Join(rec.dir, name), text)
 	if err != nil {

@@ -172,6 +172,39 @@ func TestAReportWithAnIDThatCannotBeReadIsNotOverwritten(t *testing.T) { // bug 
 	}
 }
 
+func TestAnIDOutsideItsColumnIsNotPassedOver(t *testing.T) { // bug 5441
+	for name, harm := range map[string]*strings.Replacer{
+		"semicolons":        strings.NewReplacer(",", ";"),
+		"and a comma":       strings.NewReplacer(",", ";", ".", ","),
+		"a split amount":    strings.NewReplacer(".", ","),
+		"a cell too few":    strings.NewReplacer("2,a,", "a,"),
+		"a shortened name":  strings.NewReplacer(fakePayee.String(), "kes1..."),
+		"beyond the header": strings.NewReplacer(",saved,", ",saved,,,,,,,,"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			playPayouts(t, func(s payoutScene) {
+				s.pays(s.run)
+				whole, lines := s.report(), strings.SplitAfter(s.report(), "\n")
+				harmed := lines[0] + harm.Replace(lines[1]) + lines[2]
+				s.write(s.run.report, harmed)
+				other := s.run.byAnotherKey()
+				other.rows = other.rows[:1]
+				if s.stops(other, "cannot be read"); s.report() != harmed {
+					t.Errorf("the report has become:\n%s", s.report())
+				}
+				if s.pays(s.run); s.report() != strings.ReplaceAll(whole, ",saved,", ",paid,") { // The key that has the id in its record mends the line.
+					t.Errorf("the report has become:\n%s", s.report())
+				}
+			})
+		})
+	}
+	playPayouts(t, func(s payoutScene) { // An address may be written in capitals.
+		s.pays(s.run)
+		s.write(s.run.report, strings.ReplaceAll(s.report(), fakePayee.String(), strings.ToUpper(fakePayee.String())))
+		s.stops(s.run.byAnotherKey(), "by another key")
+	})
+}
+
 func TestAnyKeyFinishesAReportThatARunWasKilledIn(t *testing.T) { // bug 5022
 	playPayouts(t, func(s payoutScene) {
 		s.pays(s.run)

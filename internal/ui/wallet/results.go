@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
 )
@@ -78,7 +79,14 @@ func readReport(file []byte, rows []*RowResult) (report earlierReport) {
 	}
 	lines, unread := sheet.Reread(file, header[:], header[columnReference], header[columnTo], header[columnID])
 	report.unread = anID.FindAllString(unread, -1)
-	for _, cells := range lines {
+	for _, read := range lines {
+		cells := read.Cells
+		var to chain.Key
+		if to.UnmarshalText([]byte(cells[columnTo])) != nil || hasStrayID(read) { // Its cells are not under their names.
+			report.unread = append(report.unread, anID.FindAllString(read.Text, -1)...)
+			continue
+		}
+		cells[columnTo] = to.String()
 		height, _ := strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
 		line := &reportLine{
 			outcome: outcome{cells[columnResult], anID.FindString(cells[columnID]), height, cells[columnWhy]},
@@ -112,6 +120,15 @@ func readReport(file []byte, rows []*RowResult) (report earlierReport) {
 	return report
 }
 
+// hasStrayID reports whether a line has no id in its column, and has one where none belongs.
+func hasStrayID(line sheet.Line) bool {
+	if anID.MatchString(line.Cells[columnID]) {
+		return false
+	}
+	free := line.Cells[columnReference] + " " + line.Cells[columnWhy] + " " + line.Cells[columnTag]
+	return len(anID.FindAllString(line.Text, -1)) > len(anID.FindAllString(free, -1))
+}
+
 // checkUnread fails if the report has an id that would be lost, and that may be some row's.
 func (report earlierReport) checkUnread(rows []*RowResult) error {
 	if report.unread == nil {
@@ -126,17 +143,20 @@ func (report earlierReport) checkUnread(rows []*RowResult) error {
 	for _, id := range report.unread {
 		if !recorded[id] {
 			return fmt.Errorf("the earlier results have the id %s in a line that cannot be read, so a row may have been paid; "+
-				"mend them, with the columns reference, to and id, or move them away", id)
+				"mend them, with the columns reference, to and id and one separator throughout, or move them away", id)
 		}
 	}
 	return nil
 }
 
 // deriveReport gives the report that takes the place of an earlier one. It is nil if that must stay, since
-// it may call a row saved that this run has not accounted for.
-func deriveReport(file []byte, rows []*RowResult) []byte {
+// it may call a row saved that this run has not accounted for. While the record may lack its ids, it is replaced only to add one.
+func deriveReport(file []byte, rows []*RowResult, recordIncomplete bool) []byte {
 	earlier := readReport(file, rows)
 	if slices.ContainsFunc(rows, (*RowResult).unaccounted) || earlier.checkUnread(rows) != nil {
+		return nil
+	}
+	if recordIncomplete && earlier.lines != nil && !slices.ContainsFunc(rows, (*RowResult).hasNewID) {
 		return nil
 	}
 	lines, shown := [][columns]string{header}, map[string]bool{}
@@ -163,6 +183,8 @@ func deriveReport(file []byte, rows []*RowResult) []byte {
 func (r *RowResult) unaccounted() bool {
 	return r.paidOtherwise || !r.asked && slices.ContainsFunc(r.reported, func(line *reportLine) bool { return !slices.Contains(r.stored.ids, line.ID) })
 }
+
+func (r *RowResult) hasNewID() bool { return r.line().ID != "" && !r.reported.have(r.line().ID) }
 
 // line is the outcome that the report shows for a row. That is the record's, unless
 // another machine or key has meanwhile written more to the report than the record has.
