@@ -68,5 +68,6 @@ The finding suggested a mark on a disk that is known to be lost. That leaves the
 
 ## What no disk shows
 
+- Replicas of `727021fe` have no marks, and one that holds a lost disk opens its own gate. [Bug 5430](bugs/bug-5430-a-mixed-cluster-took-lost-entries.md) has what the others can still do.
 - If nothing noticed the restore, and no replica has yet stored a block of the new history in its archive, a returned disk with a later term is simply the best log at a cold start. The sync above leaves only the moment between that block's commit and its application.
 - A lost disk on which no replica has started is that of a sound replica which has been stopped, so a backup takes it ([bug 5220](bugs/bug-5220-a-backup-of-a-lost-disk-that-was-never-started.md)).

@@ -283,21 +283,33 @@ func (c *core) takeFetched(from ID, f fetched) {
 	if g == nil || g.phase != phaseFetching || f.Fetch != g.asked || from != g.goal.source {
 		return
 	}
+	checksHead := g.asked.After.Index < c.done.Index
 	switch {
+	case f.Supply == supplyEntries && len(f.entries) > 0 && checksHead && c.markOf(f.entries[0]) != c.head:
+		c.diverged()
 	case f.Supply == supplyEntries && len(f.entries) > 0:
 		c.adopt(f.entries)
 		c.fetchAfter(positionOf(f.entries[len(f.entries)-1]))
+	case f.Supply == supplyCompacted && checksHead:
+		c.fetchAfter(c.done) // The source's log may begin just there, and it may have no later state to copy.
 	case f.Supply == supplyCompacted:
 		g.phase = phaseImporting
 		c.importFrom(from, g.extends)
 	case f.Supply == supplyDiverged && g.asked.After != c.done:
 		c.fetchAfter(c.done) // committed, and so common to both logs
-	case f.Supply == supplyDiverged && (g.goal.exit == exitWarm || c.done.Era() < g.goal.last.Era()):
-		c.replaceState(from)
 	case f.Supply == supplyDiverged:
-		c.stayShut(from, []ID{c.id})
+		c.diverged()
 	default:
 		c.probeAfresh()
+	}
+}
+
+// diverged is called when the goal's log turns out to lack an entry that this replica has applied.
+func (c *core) diverged() {
+	if goal := c.gate.goal; goal.exit == exitWarm || c.done.Era() < goal.last.Era() {
+		c.replaceState(goal.source)
+	} else {
+		c.stayShut(goal.source, []ID{c.id})
 	}
 }
 

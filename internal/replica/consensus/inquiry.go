@@ -16,6 +16,9 @@ import (
 //   - Any other that contradicts it must be of an earlier era, or be contradicted by most replicas in its turn.
 //   - Otherwise nothing shows which history is the ledger's, and the gate stays shut until an operator has removed one.
 //
+// A replica of 727021fe gives no verdict, and another may not know. The gate then fetches the last entry that it has
+// applied, and compares that itself.
+//
 // proofs/histories.pml is the model.
 
 // question is the marks of a subject, as put to another replica.
@@ -120,12 +123,21 @@ func (c *core) inquire() {
 		c.askForVerdicts()
 	case rivals != nil:
 		c.stayShut(source, rivals)
+	case !q.reports[source].Open && c.runsUncompared():
+		c.stayShut(source, nil)
 	default:
 		if g.goal.exit != exitWarm {
 			g.goal.source, g.goal.last = source, q.reports[source].Last
 		}
 		c.approach(own)
 	}
+}
+
+// runsUncompared reports whether the ledger is running, on replicas of which some have no marks. They cannot contradict
+// a lost log that is behind its gate, so only the warm exit shows whether that is of their history.
+func (c *core) runsUncompared() bool {
+	running := c.running()
+	return len(running) >= c.quorum() && slices.ContainsFunc(running, func(id ID) bool { return !c.gate.reports[id].Compares })
 }
 
 // askForVerdicts puts the replica's own questions last, since an answer to one may end the inquiry.
@@ -160,7 +172,7 @@ func (c *core) takeCompared(from ID, answer compared) {
 	}
 }
 
-// stayShut gives up a cold goal that some replicas contradict. The next tick asks again.
+// stayShut gives up a cold goal that some replicas contradict, or might. The next tick asks again.
 func (c *core) stayShut(best ID, rivals []ID) {
 	g := c.gate
 	g.phase, g.round, g.reports = phaseProbing, g.round+1, make(map[ID]report)
@@ -178,6 +190,8 @@ func (c *core) approach(own verdict) {
 		c.replaceState(g.goal.source)
 	case g.goal.source == c.id:
 		c.fetchAfter(c.log.last())
+	case own.Applied == Unknown && c.done.Index > 0: // Raft opens each term with an entry of its own, so the one before is of the same term.
+		c.fetchAfter(Position{Term: c.done.Term, Index: c.done.Index - 1})
 	case own.Newest == Held && newest != mark{}:
 		c.fetchAfter(c.log.pastOpening(newest.At))
 	default:

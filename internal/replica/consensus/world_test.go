@@ -33,6 +33,8 @@ type world struct {
 	values      uint64
 	// founded says that some gate has opened. Until then the authority consents to a founding by whichever boots are running.
 	founded bool
+	// restored says that a disk may be of a lost history. Otherwise no gate may doubt what its replica has applied.
+	restored bool
 	// tamper, if set, weakens a core's gate. It runs after each input.
 	tamper func(*core)
 	// bend, if set, changes each packet as it arrives.
@@ -190,6 +192,10 @@ func (w *world) step(r *replica, input func(*core)) {
 	out := r.core.drain()
 	if out.err != nil {
 		fail(errCrashed, "replica %d: %v", r.id, out.err)
+	}
+	doubts := r.core.stranger || slices.ContainsFunc(out.jobs, func(j job) bool { return j.source != 0 && !j.extends })
+	if !w.restored && (doubts || r.core.gate != nil && r.core.gate.rivals != nil) {
+		fail(errCrashed, "replica %d finds two histories", r.id)
 	}
 	for _, s := range out.sends {
 		w.post(r, s)
