@@ -84,6 +84,11 @@ func (d *backupDraft) write(ctx context.Context) error {
 	}
 	snapshot := archive.Positioned{LogPosition: tip.logPosition, Encoded: tip.Snapshot()}
 	d.everFirst = min(d.report.First, cmp.Or(d.held.First(), d.report.First))
+	if d.everFirst > 1 { // Otherwise the genesis is the state before its blocks.
+		if err := d.oldStates.KeepOldest(ctx, d.everFirst, d.config.Verify); err != nil {
+			return fmt.Errorf("reading the backup's oldest state: %w", err)
+		}
+	}
 	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutFirst(d.everFirst),
 		d.draft.PutFloorOf(d.source, d.everFirst), d.draft.PutSnapshot(snapshot))
 }

@@ -22,7 +22,7 @@ var ErrLacking = errors.New("a part of the state is missing or damaged")
 type Backup struct {
 	source, held, draft files
 	needed              map[parts.ID]bool
-	old                 []OldState // These have been added by AddOld.
+	old                 []OldState // These have been added by AddOld or KeepOldest.
 }
 
 // NewBackup names the directories of the replica's states, the backup's and the draft's.
@@ -47,21 +47,45 @@ func (b *Backup) AddOld(ctx context.Context, verify bool) error {
 		return err
 	}
 	for _, s := range offered {
-		isNew := !slices.Contains(held, s)
-		var err error
-		if isNew || verify || b.held.markParts(s.Root, b.needed) != nil {
-			err = b.Add(ctx, s.Root)
-		}
-		if err == nil && isNew {
-			err = b.draft.writeName(s)
-		}
-		if err == nil {
-			b.old = append(b.old, s)
-		} else if !errors.Is(err, ErrLacking) {
+		if err := b.addOld(ctx, s, !slices.Contains(held, s), verify); err != nil && !errors.Is(err, ErrLacking) {
 			return err
 		}
 	}
 	return nil
+}
+
+// KeepOldest keeps the oldest whole state of the backup's whose next epoch opened in a block from first on, though the
+// replica may have deleted it. The backup keeps its blocks for good, and they can be checked only from a state before them.
+func (b *Backup) KeepOldest(ctx context.Context, first uint64, verify bool) error {
+	held, err := b.held.oldStates()
+	if err != nil || len(b.needed) == 0 { // If the replica has no state, Prune deletes none.
+		return err
+	}
+	for _, s := range held {
+		if s.Next < first {
+			continue
+		}
+		if slices.Contains(b.old, s) {
+			break
+		}
+		if err := b.addOld(ctx, s, false, verify); !errors.Is(err, ErrLacking) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Backup) addOld(ctx context.Context, s OldState, isNew, verify bool) (err error) {
+	if isNew || verify || b.held.markParts(s.Root, b.needed) != nil {
+		err = b.Add(ctx, s.Root)
+	}
+	if err == nil && isNew {
+		err = b.draft.writeName(s)
+	}
+	if err == nil {
+		b.old = append(b.old, s)
+	}
+	return err
 }
 
 func (b *Backup) add(id parts.ID) (packed []byte, err error) {
