@@ -74,7 +74,7 @@ func TestARealChainIsFoundedOnceAndRestoredByItsAuthority(t *testing.T) { // bug
 
 	restart("rm -r cluster/replica1/data; mv restored cluster/replica1/data; sed -i '1i accept_loss_after = 738104926550317' cluster/replica1/config.toml")
 	term.fail("$kestrel found", "run kestrel recover")
-	term.fail("$kestrel recover", "replica 2 has lost its log", "add --yes")
+	term.fail("$kestrel recover", "replica 2 has lost its log", "If a backup ends after block", "add --yes")
 	term.run(awaitReadyz("run kestrel recover"))
 	term.run("$kestrel recover --yes", "The ledger goes on")
 	term.run(balance, "$5.00")

@@ -22,7 +22,8 @@ type recoverCmd struct {
 
 // Help is kong's hook for a longer description.
 func (*recoverCmd) Help() string {
-	return "Start every replica first, with an empty disk if its own is lost. The ledger goes on from the best log among them, and loses any later block. " +
+	return "Start every replica first. Of those whose disks are lost, give one the newest backup, and the rest empty disks. " +
+		"The ledger goes on from the best log among them, and loses any later block. " +
 		"What this signs counts only for the processes that are running now, so it excuses no other loss."
 }
 
@@ -58,7 +59,8 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 				"until you copy the whole backup again or give that block up (docs/runbook/damaged-disk.md#giving-up-a-block).\n", lacking)
 		}
 		if !c.Yes {
-			return fmt.Errorf("nothing was signed. To go on from entry %d of replica %d, and give up any later block, add --yes", best.Index, best.Replica)
+			return fmt.Errorf("nothing was signed. If a backup ends after block %d, first restore it on a replica that has lost its log. "+
+				"To go on from entry %d of replica %d, and give up any later block, add --yes", best.Height, best.Index, best.Replica)
 		}
 		if err := consent(place.ActionRecover); err != nil {
 			return err
