@@ -1,6 +1,10 @@
 package api
 
-import "github.com/kestrel-bridge/kestrel/chain"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
 
 // For is the going rate for each unit of a kind of move.
 func (r *RatesResponse) For(kind chain.Kind) uint64 {
@@ -15,6 +19,17 @@ func (r *RatesResponse) For(kind chain.Kind) uint64 {
 		return max(r.GetSlot(), r.GetTransferSlot())
 	}
 	return r.GetSlot()
+}
+
+// Unsold is the rates for a move that is no sale. Whatever else a withdrawal can lack gives a
+// slot a rate too, so while that has none, WithdrawalSlot is only the price of a block's sales.
+func (r *RatesResponse) Unsold() *RatesResponse {
+	if r.GetSlot() > 0 || r.GetWithdrawalSlot() == 0 {
+		return r
+	}
+	unsold := proto.CloneOf(r)
+	unsold.WithdrawalSlot = 0
+	return unsold
 }
 
 // ForMove is For a move that may open a purse, which is a key's account of another asset than dollars.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
@@ -219,5 +220,38 @@ func TestASaleGoesFirstOnlyIfItBeatsTheSlotsOfLargerMoves(t *testing.T) { // bug
 	}
 	if w.commit(hearing.Lane{}); !w.saved(1) {
 		t.Error("sales that tip 3 cents keep out a deployment that tips 50 for each slot")
+	}
+}
+
+func TestTheFirstTransferIsToldThePriceOfPlacesThatCallsTake(t *testing.T) { // bug 5465
+	t.Parallel()
+	w := newDrain(t)
+	app := w.deploy()
+	crowd := func() {
+		for range w.rules.RoomForTransfers() + 1 {
+			w.call(0, app, abi.CallFuel, 9)
+		}
+	}
+	for range 3 {
+		crowd()
+		w.commit(hearing.Lane{})
+	}
+	going := w.rates()
+	crowd()
+	w.send(1, going.For(chain.KindDeposit), chain.Deposit{To: user(0), Amount: 1})
+	if w.commit(hearing.Lane{}); !w.saved(w.sent) || going.Slot != 1 {
+		t.Errorf("users are told %v, and it is %t that a deposit at that rate gets in", going, w.saved(w.sent))
+	}
+}
+
+func TestOnlyASaleIsToldThePriceOfSalesInFullBlocksToo(t *testing.T) {
+	w := newWorld(t, 5000, 8<<20)
+	w.fillSales(50)
+	for i := range 1000 {
+		w.send(i, 0, chain.Transfer{To: user(0), Amount: 1})
+	}
+	w.commit(hearing.Lane{})
+	if bug, going := known.Bug(t, 5460), w.rates(); going.Unsold().For(chain.KindWithdraw) > going.Slot {
+		bug.Errorf("an ordinary withdrawal needs only a slot, and is told %v", going)
 	}
 }

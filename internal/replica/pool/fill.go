@@ -44,9 +44,10 @@ type filling[T any] struct {
 	height   uint64
 	turnAway func(*ledger.Ledger, chain.Entry) chain.Reason // See Pool.TurnAway.
 
-	steps    uint64 // Its calls may have this many more.
-	common   uint64 // See commonSteps.
-	withheld int    // So many of its slots stay empty; see disputed.go.
+	steps      uint64 // Its calls may have this many more.
+	stepsTaken uint64 // They have so many already.
+	common     uint64 // See commonSteps.
+	withheld   int    // So many of its slots stay empty; see disputed.go.
 
 	ending Ending
 	aside  ledger.Space // for the ending; see budget.go
@@ -261,7 +262,7 @@ func (f *filling[T]) refusal(m *userMove[T]) chain.Reason {
 func (f *filling[T]) take(m *userMove[T]) {
 	u, at := f.lane, &f.queues[m.queue]
 	f.steps, at.taken = f.steps-m.steps, append(at.taken, winner[T]{m.bid(), m})
-	if f.saving {
+	if f.stepsTaken += m.steps; f.saving {
 		u.spare -= m.steps
 	}
 	if m.queue != freeQueue {

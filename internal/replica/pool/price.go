@@ -69,6 +69,10 @@ func (f *filling[T]) pricePlaces(p *rates.Rates, room int) {
 		p.Slot = max(p.Slot, outbid(f.bidsTaken(transferQueue, depositQueue)))
 		p.TransferSlot = max(f.lane.marginalPlace(room, rivals...), displace(ledger.CommonPlaces, places, f.commonWinners()))
 	}
+	// Calls may have taken the last places though no transfer has come to find that out. One that opens a purse needs two.
+	if f.lackOf(ledger.CommonPlaces, fuelled...).found() && f.ledger.RoomForTransfers() < 2 {
+		p.TransferSlot = max(p.TransferSlot, displace(ledger.CommonPlaces, lack{1, 2}, f.commonWinners()))
+	}
 }
 
 // priceCalls sets the rate of the moves that need steps. Only those can need many slots or places at once.
@@ -76,18 +80,7 @@ func (f *filling[T]) priceCalls(p *rates.Rates) {
 	u, c := f.lane, f.ledger.Constants()
 	// One call can be alone in its block, so if the price followed only that, every caller would raise it for the next.
 	p.CallUnit = u.marginal(min(c.ReleasedSteps(rates.Hold), c.BlockSteps), func(m *userMove[T]) uint64 { return m.steps }, fuelled...)
-	var shares []share
-	for _, w := range f.winners(fuelled...) {
-		shares = append(shares, share{w.bid, w.move.steps})
-	}
-	u.fuelPaid[f.height%rates.Hold] = lowestQuarter(shares)
-	if f.lackOf(ledger.Steps, fuelled...).found() {
-		p.CallUnit = max(p.CallUnit, 1)
-		// A few small calls have not taken the steps that others wait for, whatever they tipped.
-		if paid := lowestQuarter(slices.Clone(u.fuelPaid[:])); paid.steps >= c.ReleasedSteps(1)/2 {
-			p.CallUnit = max(p.CallUnit, paid.bid+1)
-		}
-	}
+	p.CallUnit = max(p.CallUnit, f.priceFuel())
 	if slots := f.lackOf(ledger.Slots, fuelled...); slots.found() {
 		rate := displace(ledger.Slots, slots.beyond(uint64(f.room())), f.winners(paying...))
 		if p.Slot, p.CallUnit = max(p.Slot, 1), max(p.CallUnit, rate); f.room() == 0 {
@@ -98,6 +91,38 @@ func (f *filling[T]) priceCalls(p *rates.Rates) {
 		left, _ := f.ledger.RoomForCalls()
 		p.Slot, p.CallUnit = max(p.Slot, 1), max(p.CallUnit, displace(ledger.CommonPlaces, places.beyond(left), f.commonWinners()))
 	}
+}
+
+// priceFuel beats the cheapest quarter of the steps that the last blocks took. It is 0 unless a call waits for steps.
+func (f *filling[T]) priceFuel() uint64 {
+	u, fresh, going := f.lane, f.ledger.Constants().ReleasedSteps(1), f.lane.prices.Going().CallUnit
+	var paid, led []share
+	followers := 0
+	for _, w := range f.winners(fuelled...) {
+		s := share{w.bid, w.move.steps}
+		if paid = append(paid, s); s.bid == going {
+			s.bid, followers = 0, followers+1
+		}
+		led = append(led, s)
+	}
+	u.fuelPaid[f.height%rates.Hold], u.fuelLed[f.height%rates.Hold] = lowestQuarter(paid), lowestQuarter(led)
+
+	lacked, recent := f.lackOf(ledger.Steps, fuelled...), u.fuelPaid
+	if !lacked.found() {
+		return 0
+	}
+	// A call of more steps than a block releases can wait while fuel is to spare, and pays nothing for that. If those who only
+	// meet the rate then counted, it would rise without end, and keep that call out. So it lapses, and the call gets its turn.
+	if lacked.least > fresh {
+		if recent = u.fuelLed; going > 0 && followers > 0 && followers == len(paid) {
+			return 0
+		}
+	}
+	// A few small calls have not taken the steps that others wait for, whatever they tipped.
+	if cheapest := lowestQuarter(recent[:]); cheapest.steps >= fresh/2 {
+		return cheapest.bid + 1
+	}
+	return 1
 }
 
 // share is some steps, and what was bid for each unit of them.

@@ -9,12 +9,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
-// saveFor keeps three quarters of each block's new steps for a call whose own are not yet released. If it kept none, small
-// calls with low bids would use them up, and a large one would never fit. If it kept all, a call that has paid nothing yet,
-// and that its sender can still void, would stop every other.
+// saveFor is for a call whose steps are not yet released. It keeps three quarters of the block's new steps that higher calls
+// have left. If it kept none, small calls with low bids would use them up, and a large one would never fit. If it kept all,
+// a call that has paid nothing yet, and that its sender can still void, would stop every other.
 func (f *filling[T]) saveFor(released uint64) {
 	if !f.saving {
-		f.lane.spare = min(f.lane.spare+f.ledger.Constants().ReleasedSteps(1)/4, released)
+		fresh := f.ledger.Constants().ReleasedSteps(1)
+		f.lane.spare = min(f.lane.spare+(fresh-min(fresh, f.stepsTaken))/4, released)
 	}
 	f.saving = true
 }

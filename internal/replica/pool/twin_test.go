@@ -175,7 +175,7 @@ func (b *plainBlock) serve(slots int, queues ...string) {
 		case isCall && (b.kept > 0 || steps <= released):
 			b.passed[m], b.kept = true, cmp.Or(b.kept, steps)
 		case isCall:
-			b.passed[m], b.saving, b.spare = true, true, min(b.spare+c.ReleasedSteps(1)/4, released)
+			b.passed[m], b.saving, b.spare = true, true, min(b.spare+(c.ReleasedSteps(1)-min(c.ReleasedSteps(1), b.spent))/4, released)
 		default:
 			b.stopped[m.queue] = true
 		}
