@@ -154,16 +154,9 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 	if a.order.Move.Kind().Game() || a.order.Conditions.Free {
 		return 0, 0, nil
 	}
-	payer, err := a.client.payer(ctx, a.order.Sender, a.order.Move)
+	payer, rates, err := a.market(ctx)
 	if err != nil {
 		return 0, 0, err
-	}
-	rates, err := a.client.Rates(ctx)
-	if err != nil {
-		return 0, 0, err
-	}
-	if payer != nil && a.order.Conditions.LeavesFee {
-		payer.Balance -= min(payer.Balance, a.constants.MoveFee)
 	}
 	move := a.order.Move
 	if AccountFeeLimit(move) > 0 && rates.For(move.Kind()) > 0 {
@@ -172,6 +165,25 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 		}
 	}
 	return chooseTip(a.constants, rates, payer, move, a.client.maxTip, a.outbid), rateFor(rates, move), nil
+}
+
+// market reads the account that pays the tip, and the rates that the order has to meet.
+func (a *auction) market(ctx context.Context) (*api.Account, *api.RatesResponse, error) {
+	payer, err := a.client.payer(ctx, a.order.Sender, a.order.Move)
+	if err != nil {
+		return nil, nil, err
+	}
+	rates, err := a.client.Rates(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if payer != nil && a.order.Conditions.LeavesFee {
+		payer.Balance -= min(payer.Balance, a.constants.MoveFee)
+	}
+	if !chain.Quoted(a.order.Move) {
+		rates = rates.Unsold()
+	}
+	return payer, rates, nil
 }
 
 // asCharged lowers a move's limit on the price of an account to what the ledger would charge,
@@ -214,6 +226,12 @@ func (a *auction) awaitBetterTip(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// GoingTip is the whole tip with which a move meets the rates, unless it is a sale. Its MaxAccountFee must be 0 if it opens no account.
+func GoingTip(rates *api.RatesResponse, move chain.Move) uint64 {
+	units := chain.Units(move)
+	return min(rateFor(rates.Unsold(), move), math.MaxUint64/units) * units
 }
 
 // rateFor is the going rate for each unit of a move, as it would be charged. So it opens an account if it has a limit on the price of one.

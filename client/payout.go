@@ -195,7 +195,6 @@ func (c *Client) PayoutAtFee(ctx context.Context, signer crypto.Signer, rows []P
 	if err != nil {
 		return results, err
 	}
-	a.tip = 0
 	p := &payout{client: c, signer: signer, memory: c.Memory(a.status), auction: a, movedAt: time.Now(), onProgress: onProgress, opening: map[chain.Key]chan struct{}{}}
 	p.turn, p.lifetime = make(chan struct{}, 1), time.Duration(a.constants.MoveLifetime/2+1)*time.Duration(a.constants.BlockTime)
 	// Two blocks' worth are on their way, so that every block is full and no call waits for long.
@@ -230,14 +229,26 @@ type payout struct {
 	// unsigned is why a signature has failed. No batch asks for another, since a module locks after a few wrong PINs.
 	unsigned error
 
+	auction *auction // It is for the first row, and never changes.
+
 	mu      sync.Mutex
-	auction *auction
+	bid     payoutBid
 	movedAt time.Time // A row last had its result then, or the tip was last considered.
 	// opening has each recipient who had no account. The channel is closed once the row that opens it has its result.
 	opening map[chain.Key]chan struct{}
 	done    int
 	// signedLate says that rows have expired after slow signing, and that none has had a result since.
 	signedLate bool
+}
+
+// payoutBid is the tips of a payout's rows. One that opens a purse has another rate to meet than the rest.
+type payoutBid struct{ usual, opening uint64 }
+
+func (b payoutBid) tipFor(row PayoutRow, found PayoutResult) uint64 {
+	if found.Opens && !row.InAsset.Asset.IsZero() {
+		return b.opening
+	}
+	return b.usual
 }
 
 // ErrSlowSigner ends a payout whose rows expire before they are signed and sent.
@@ -282,6 +293,15 @@ func (p *payout) pay(ctx context.Context, rows []PayoutRow, results []PayoutResu
 			return ctx.Err()
 		}
 	}
+	if slices.ContainsFunc(later, func(i int) bool { return found[i].Opens }) {
+		since := make([]PayoutResult, len(rows))
+		if err := p.client.lookUp(ctx, p.memory, p.auction.order.Sender, rows, since); err != nil {
+			return err
+		}
+		for _, i := range later {
+			found[i].Opens = since[i].Opens // An earlier row has opened the account, unless it was refused.
+		}
+	}
 	return p.send(ctx, rows, found, later, results)
 }
 
@@ -291,16 +311,16 @@ func (p *payout) pay(ctx context.Context, rows []PayoutRow, results []PayoutResu
 // are refused for that go back through their earlier tips, and only a refusal with no tip counts.
 func (p *payout) send(ctx context.Context, rows []PayoutRow, found []PayoutResult, open []int, results []PayoutResult) error {
 	orders := make([]Order, len(rows))
-	for tips, raising := []uint64{0}, true; len(open) > 0; {
+	for bids, raising := []payoutBid{{}}, true; len(open) > 0; {
 		if raising {
-			tips = slices.Compact(append(tips, p.tip(ctx)))
+			bids = slices.Compact(append(bids, p.currentBid(ctx)))
 		}
-		tip, earlier := tips[len(tips)-1], tips[:len(tips)-1]
-		envelopes, took, err := p.sign(ctx, rows, found, orders, open, tip)
+		bid, earlier := bids[len(bids)-1], bids[:len(bids)-1]
+		envelopes, took, err := p.sign(ctx, rows, found, orders, open, bid)
 		if err != nil {
 			return err
 		}
-		receipts, outbid, err := p.submit(ctx, envelopes, raising)
+		receipts, outbid, err := p.submit(ctx, envelopes, bid, raising)
 		if outbid {
 			continue
 		} else if err != nil && !errors.Is(err, ErrUndecided) {
@@ -309,8 +329,8 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, found []PayoutResul
 		var again []int
 		for at, i := range open[:len(envelopes)] {
 			switch reason := receipts[at].Reason; {
-			case reason == chain.NoFunds && tip > 0:
-				again, tips, raising = append(again, i), earlier, false
+			case reason == chain.NoFunds && len(earlier) > 0:
+				again, bids, raising = append(again, i), earlier, false
 			case reason == chain.Expired:
 				orders[i].Move = nil // Its next try needs the rest.
 				fallthrough
@@ -352,7 +372,7 @@ const signingShare = 8
 
 // sign signs the orders at the first of the open places, as many as it has time for and at least one. It makes those that are missing.
 func (p *payout) sign(
-	ctx context.Context, rows []PayoutRow, found []PayoutResult, orders []Order, open []int, tip uint64,
+	ctx context.Context, rows []PayoutRow, found []PayoutResult, orders []Order, open []int, bid payoutBid,
 ) (envelopes []chain.Envelope, took time.Duration, err error) {
 	status, err := p.client.Status(ctx)
 	if err != nil {
@@ -380,7 +400,7 @@ func (p *payout) sign(
 			return nil, 0, err
 		}
 		var e chain.Envelope
-		if e, p.unsigned = orders[i].Sign(p.signer, tip); p.unsigned != nil {
+		if e, p.unsigned = orders[i].Sign(p.signer, bid.tipFor(rows[i], found[i])); p.unsigned != nil {
 			return nil, 0, p.unsigned
 		}
 		envelopes = append(envelopes, e)
@@ -410,13 +430,13 @@ func (p *payout) orderFor(row PayoutRow, found PayoutResult, last Order, status 
 }
 
 // submit gives up on a batch that is still raising its tip, and says so, once the tip has risen above the batch's.
-func (p *payout) submit(ctx context.Context, envelopes []chain.Envelope, raising bool) (_ []chain.Receipt, outbid bool, _ error) {
+func (p *payout) submit(ctx context.Context, envelopes []chain.Envelope, bid payoutBid, raising bool) (_ []chain.Receipt, outbid bool, _ error) {
 	waiting, stop := context.WithCancel(ctx)
 	rose := make(chan bool)
 	go func() {
 		found := false
 		for !found && wait.For(waiting, p.patience()/rebidBlocks) {
-			found = raising && p.tip(waiting) > envelopes[0].Tip
+			found = raising && p.currentBid(waiting) != bid
 		}
 		stop()
 		rose <- found
@@ -426,24 +446,29 @@ func (p *payout) submit(ctx context.Context, envelopes []chain.Envelope, raising
 	return receipts, <-rose && err != nil, err
 }
 
-// tip is what to bid now.
-func (p *payout) tip(ctx context.Context) uint64 {
+// currentBid is what to tip now.
+func (p *payout) currentBid(ctx context.Context) payoutBid {
 	p.mu.Lock()
-	now, stalled := *p.auction, time.Since(p.movedAt) > p.patience()
+	bid, stalled := p.bid, time.Since(p.movedAt) > p.patience()
 	if stalled {
 		p.movedAt = time.Now()
 	}
 	p.mu.Unlock()
 	if !stalled {
-		return now.tip
+		return bid
 	}
-	tip, rate, err := now.currentTip(ctx)
+	a := p.auction
+	payer, rates, err := a.market(ctx)
+	match := func(accountFee uint64) uint64 {
+		move := WithAccountFeeLimit(a.order.Move, accountFee)
+		return min(chooseTip(a.constants, rates, payer, move, a.client.maxTip, 0), max(rateFor(rates, move), 2)-1)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a := p.auction; err == nil && rate > 0 {
-		a.tip = max(a.tip, min(tip, max(rate-1, 1)))
+	if err == nil {
+		p.bid = payoutBid{max(p.bid.usual, match(0)), max(p.bid.opening, match(max(a.price, 1)))}
 	}
-	return p.auction.tip
+	return p.bid
 }
 
 func (p *payout) count(done int) {

@@ -38,7 +38,7 @@ The log carries five rates, and the last release cannot read an entry with more.
 | fuel | the cheapest quarter of the steps that the last eight blocks took | `call_unit` |
 | an epoch's deposits | none, since no bid helps | the limit `epoch_deposits` |
 
-So ordinary withdrawals are told the sales' price too. Before, every move was.
+So ordinary withdrawals are told the sales' price too. Before, every move was. The clients [ignore it while `slot` is 0](bugs/bug-5460-withdrawals-tipped-the-price-of-sales.md).
 
 **Wrong guesses.**
 

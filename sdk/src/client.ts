@@ -6,7 +6,7 @@ import { checkBigints, checkOptions, checkRequest } from './arguments.js';
 import { asSum, checkAsset, isNamed as isAssetNamed, plainKind, unitsOf, type Sum } from './asset.js';
 import { Waits, type AwaitOptions } from './await.js';
 import { submitInParts } from './batch.js';
-import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, payerOf, rebidMs, type Market } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, payerOf, rebidMs, unsoldRates, type Market } from './bid.js';
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, withoutPassword, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
@@ -391,7 +391,8 @@ export class Client {
   }
 
   async #tip(status: StatusResponse, order: Order, outbid: number, options: SendOptions) {
-    const [sender, rates] = await Promise.all([payerOf(this, order.sender, order.move, options), this.ledger.rates({}, options)]);
+    const [sender, stated] = await Promise.all([payerOf(this, order.sender, order.move, options), this.ledger.rates({}, options)]);
+    const rates = unsoldRates(stated);
     if (sender && order.conditions?.leavesFee) sender.balance -= status.constants!.moveFee;
     const market: Market = { constants: status.constants!, rates, sender };
     if (goingRate(rates, order.move.kind) > 0n) market.accountFee = await this.#accountFee(status, order.move, options);

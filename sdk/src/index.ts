@@ -6,7 +6,7 @@ export { formatAmount, formatDollars, parseAmount, parseDollars, plainAmount, ty
 export { allowanceAfter, dataOf, wordsOf, type Applications, type Outcome, type PlannedCall } from './applications.js';
 export { arrivedOf, heldOf, plainKind, receivedOf, sentOf, sumOf, unitsOf, type Sum } from './asset.js';
 export { MAX_BATCH } from './batch.js';
-export { accountFeeLimit, chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';
+export { accountFeeLimit, chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, unsoldRates, type Market } from './bid.js';
 export {
   Client,
   Refusal,

@@ -3,7 +3,7 @@
 import { checkBigints, checkKeys, checkOptions } from './arguments.js';
 import { unitsOf, type Sum } from './asset.js';
 import { MAX_BATCH } from './batch.js';
-import { chooseTip, DEFAULT_MAX_TIP, goingRate, payerOf, rebidMs } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, payerOf, rebidMs, unsoldRates } from './bid.js';
 import type { Client } from './client.js';
 import { pause, Undecided, type CallOptions } from './failover.js';
 import type { Move as SavedMove, Receipt, StatusResponse } from './schema.js';
@@ -19,6 +19,14 @@ const MOST_SIGNATURES_AT_ONCE = 32;
 /** After this part of an order's lifetime, the rows that are signed are sent without the others. */
 const SIGNING_SHARE = 8;
 const LOOKUPS_AT_ONCE = 4;
+
+/** The tips of a payout's rows. One that opens a purse has another rate to meet than the rest. */
+interface Bid {
+  usual: bigint;
+  opening: bigint;
+}
+
+const NO_TIPS: Bid = { usual: 0n, opening: 0n };
 
 /** A withdrawal that has a name, as for `sendOnce`. All the rows of one call must be of the same asset. */
 export type PayoutRow = Sum & NamedRow;
@@ -176,28 +184,34 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   const { move } = drafts[0]!.order;
   const [patience, blockMs] = [rebidMs(constants, move), Number(constants.blockTimeNs / 1_000_000n)];
   const lifetimeMs = Number((constants.moveLifetime / 2n + 1n) * constants.blockTimeNs) / 1e6;
-  let [tip, done, movedAt] = [0n, 0, performance.now()];
+  let [current, done, movedAt] = [NO_TIPS, 0, performance.now()];
   let signedLate = false; // Rows have expired after slow signing, and none has had a result since.
 
   // The batches fill blocks, and so raise the going rate themselves. The tip therefore starts at nothing, and rises only while none of them gets in.
-  async function currentTip(signal?: AbortSignal): Promise<bigint> {
-    if (performance.now() - movedAt <= patience) return tip;
+  async function currentBid(signal?: AbortSignal): Promise<Bid> {
+    if (performance.now() - movedAt <= patience) return current;
     movedAt = performance.now();
-    const [sender, rates] = await Promise.all([payerOf(client, signer.address, move, { signal }), client.ledger.rates({}, { signal })]);
-    const next = chooseTip({ constants, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP);
+    const [sender, stated] = await Promise.all([payerOf(client, signer.address, move, { signal }), client.ledger.rates({}, { signal })]);
+    const rates = unsoldRates(stated);
     // It matches the best bid that waits, which is a cent below the rate. That bid may be its own, or another machine's for the same rows.
-    const matched = next > 1n && next === goingRate(rates, 'withdraw') ? next - 1n : next;
-    if (matched > tip) tip = matched;
-    return tip;
+    const raised = (tip: bigint, accountFee: bigint) => {
+      const row = { ...move, maxAccountFee: accountFee } as Move;
+      const next = chooseTip({ constants, rates, sender, accountFee }, row, options.maxTip ?? DEFAULT_MAX_TIP);
+      const matched = next > 1n && next === goingRate(rates, 'withdraw', Boolean(accountFee && rows[0]!.asset)) ? next - 1n : next;
+      return matched > tip ? matched : tip;
+    };
+    const [usual, opening] = [raised(current.usual, 0n), raised(current.opening, status.accountPrice || 1n)];
+    if (usual > current.usual || opening > current.opening) current = { usual, opening };
+    return current;
   }
 
   // It gives up on a batch, and returns nothing, once the tip has risen above the batch's.
-  async function submit(batch: Signed[], outer: AbortSignal): Promise<Receipt[] | void> {
+  async function submit(batch: Signed[], bid: Bid, outer: AbortSignal): Promise<Receipt[] | void> {
     const round = new AbortController();
     const signal = AbortSignal.any([outer, round.signal]);
     const outbidden = async () => {
       do await pause(patience / 3, signal);
-      while ((await currentTip(signal)) <= batch[0]!.tip);
+      while ((await currentBid(signal)) === bid);
     };
     return Promise.race([client.submitBatch(batch, { signal }), outbidden()]).finally(() => round.abort());
   }
@@ -214,6 +228,7 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
     orders.set(i, fresh);
     return fresh;
   }
+  const opensPurse = ({ asset, to }: PayoutRow) => asset && found.unopened.has(to.toLowerCase());
   function settle(i: number, result: PayoutResult) {
     [results[i], done, movedAt, signedLate] = [result, done + 1, performance.now(), false];
     if (result.saved) found.unopened.delete(rows[i]!.to.toLowerCase());
@@ -222,7 +237,7 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   // Batches are signed in turn, each for a part of an order's lifetime. So the batch may be only of the first rows. After a failure no turn comes.
   let turn = Promise.resolve({ batch: [] as Signed[], tookMs: 0 });
   let signaturesAtOnce = Math.min(Math.ceil(rows.length / MAX_BATCH), MOST_SIGNATURES_AT_ONCE);
-  async function sign(open: number[], bid: bigint, signal: AbortSignal): typeof turn {
+  async function sign(open: number[], bid: Bid, signal: AbortSignal): typeof turn {
     let [now, asked] = [await client.ledger.status({}, { signal }), performance.now()];
     return (turn = turn.then(async () => {
       if (performance.now() - asked > Math.min(patience, lifetimeMs / SIGNING_SHARE)) now = await client.ledger.status({}, { signal });
@@ -234,7 +249,7 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
       const [batch, began] = [[] as Signed[], performance.now()];
       await inBatches([...open.keys()], 1, signaturesAtOnce, { signal }, async ([at]) => {
         if (at === 0 || performance.now() - began <= lifetimeMs / SIGNING_SHARE)
-          batch[at!] = await orderOf(open[at!]!, now).sign(signer, bid);
+          batch[at!] = await orderOf(open[at!]!, now).sign(signer, opensPurse(rows[open[at!]!]!) ? bid.opening : bid.usual);
       });
       const tookMs = performance.now() - began;
       if (tookMs > lifetimeMs / 2) signaturesAtOnce = 1; // The signer may be making them one after another.
@@ -257,13 +272,13 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   // The ledger keeps an earlier bid when the money does not cover a later one. So rows that
   // are refused for that go back through their earlier tips, and only a refusal with no tip counts.
   async function send(open: number[], signal: AbortSignal) {
-    let [tips, raising] = [[0n], true];
+    let [bids, raising] = [[NO_TIPS], true];
     while (open.length > 0) {
-      if (raising) tips = [...new Set([...tips, await currentTip(signal)])];
-      const [bid, earlier] = [tips.at(-1)!, tips.slice(0, -1)];
+      if (raising) bids = [...new Set([...bids, await currentBid(signal)])];
+      const [bid, earlier] = [bids.at(-1)!, bids.slice(0, -1)];
       const { batch, tookMs } = await sign(open, bid, signal);
       open = open.filter((i) => isOpen(results[i]!));
-      const receipts = await (raising ? submit(batch, signal) : client.submitBatch(batch, { signal })).catch((error: unknown) => {
+      const receipts = await (raising ? submit(batch, bid, signal) : client.submitBatch(batch, { signal })).catch((error: unknown) => {
         if (error instanceof Undecided) return error.receipts;
         throw error;
       });
@@ -273,8 +288,8 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
         const receipt = receipts[at];
         if (!receipt) return true;
         const { id, reason, height } = receipt;
-        if (reason === 'no_funds' && bid > 0n) {
-          [tips, raising] = [earlier, false];
+        if (reason === 'no_funds' && earlier.length > 0) {
+          [bids, raising] = [earlier, false];
           return true;
         }
         if (reason === 'expired') expired.add(i);

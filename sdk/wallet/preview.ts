@@ -2,7 +2,7 @@
 
 import { accountFeeLimit, chooseTip, ESCROW, formatAmount, formatDollars as dollars, goingRate, heldOf, sumOf } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, Denomination, RatesResponse, StatusResponse } from '../src/index.js';
-import { mostCost } from '../src/bid.js';
+import { mostCost, unsoldRates } from '../src/bid.js';
 import { repeatWarnings } from './repeats.js';
 import { mayUseFreeWithdrawal, sumIn, type Entry, type PageMove, type Payment, type Terms } from './store.js';
 
@@ -89,7 +89,8 @@ function previewFast(move: Payment, known: Known): Preview {
 
 export function preview(move: Payment, known: Known, fast = false): Preview {
   if (fast) return previewFast(move, known);
-  const { status, constants, rates, account } = known.standing;
+  const { status, constants, account } = known.standing;
+  const rates = unsoldRates(known.standing.rates);
   const opens = !known.recipientExists && (move.kind === 'pay' || Boolean(constants.rules));
   const accounts = known.asset && !known.recipientHasDollars ? 2n : 1n;
   const accountFee = opens ? accounts * status.accountPrice : 0n;

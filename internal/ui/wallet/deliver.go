@@ -150,7 +150,7 @@ func (w *Wallet) deliverPatiently(ctx context.Context, j *job) (chain.Receipt, e
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		giveUp(w.awaitCalm(sending, j.move.Kind()))
+		giveUp(w.awaitCalm(sending, j.move))
 	}()
 	send := func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 		if e.Tip > 0 {
@@ -177,7 +177,8 @@ func (w *Wallet) deliverPatiently(ctx context.Context, j *job) (chain.Receipt, e
 }
 
 // awaitCalm returns once the timeout has passed and crowding no longer explains the wait.
-func (w *Wallet) awaitCalm(ctx context.Context, kind chain.Kind) error {
+func (w *Wallet) awaitCalm(ctx context.Context, move chain.Move) error {
+	kind := move.Kind()
 	for told := false; wait.For(ctx, w.Timeout); told = true {
 		rates, crowded := w.crowding(ctx)
 		// Fuel and an epoch's deposits can run out while slots are to spare.
@@ -191,7 +192,7 @@ func (w *Wallet) awaitCalm(ctx context.Context, kind chain.Kind) error {
 		}
 		if !told && !noDeposits {
 			w.note("It is waiting its turn, and this command keeps trying. To skip the queue takes a tip of %s, from the ledger balance and within --max-tip.",
-				phrase.Dollars(rates.For(kind)))
+				phrase.Dollars(client.GoingTip(rates, move)))
 		}
 	}
 	return fmt.Errorf("no answer came within %s", w.Timeout)
