@@ -758,6 +758,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5015](bug-5015-a-retry-measured-from-a-lost-height.md): 5015: Go's `Retrying` paid an invoice twice after a restore.
 - [5016](bug-5016-the-highest-era-was-kept.md): 5016: a running Go client refused every receipt once the era had gone down.
 - [5017](bug-5017-a-symbol-named-another-asset.md): 5017: after a restore, a symbol could name another asset.
+- [5018](bug-5018-a-first-list-is-founded-twice.md): a first list of witnesses can be founded twice (open).
+- [5019](bug-5019-a-lost-cursor-can-pass.md): a lost block's height or cursor can still pass (open).
 - [5020](bug-5020-a-peers-old-retention.md): a replica went by what a peer once kept, and paid a reference twice.
 - [5021](bug-5021-recorded-rows-were-paid-again.md): `payout` paid rows again that its own record called paid.
 - [5022](bug-5022-an-overlapping-payout-erased-ids.md): a payout that had lost its link erased the ids that another run had written.
@@ -818,14 +820,35 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5329](bug-5329-an-order-was-given-back-to-another-customer.md): 5329: the example exchange gave an expired order back to the wrong customer.
 - [5330](bug-5330-transfer-exited-0-for-a-lost-move.md): 5330: `transfer` exited 0 after the ledger had told it of the restore that lost the transfer.
 - [5331](bug-5331-an-undone-sweep-still-counted.md): 5331: after a restore had undone a sweep, the example exchange no longer credited that address.
+- [5342](bug-5342-a-recovery-passed-over-the-backup.md): the runbook's recovery passed over a newer backup.
+- [5343](bug-5343-a-backup-dropped-its-oldest-state.md): a backup deleted the state from which its oldest blocks can be checked.
 - [5360](bug-5360-a-first-page-ended-below-the-floor.md): a feed's first page could end below the floor that it named.
 - [5361](bug-5361-ready-with-a-replaced-key.md): a validator said "ready" while a replaced key held its seat.
 - [5380](bug-5380-another-key-was-opened.md): loading a key opened another one.
 - [5381](bug-5381-another-browser-paid-again.md): a payment that was retried in another browser was made twice.
 - [5382](bug-5382-small-slips-of-the-pages.md): small slips of the pages.
 - [5383](bug-5383-a-named-payment-beyond-the-feed.md): the page does not warn of a named payment that many events have followed.
+- [5400](bug-5400-redemptions-held-up-every-mint.md): 5400: the example issuer's burns could hold up every mint.
 - [5420](bug-5420-a-restart-forgot-a-dead-peers-retention.md): after a restart, nobody knew what a dead replica kept.
 - [5421](bug-5421-no-receipt-of-an-expiry.md): with mixed retentions and one replica down, no expiry had a receipt.
 - [5422](bug-5422-the-last-handshake-named-the-key.md): validators stayed "not ready", and named a replaced key.
 - [5423](bug-5423-a-refill-passed-for-a-loss.md): with `keep_from`, a replaced replica gave up the blocks of open debts.
 - [5424](bug-5424-a-dead-machine-stayed-connected.md): a successor whose machine had gone off counted as connected.
+- [5430](bug-5430-a-mixed-cluster-took-lost-entries.md): during an upgrade, the new gate took a lost history's entries on trust.
+- [5440](bug-5440-a-noted-key-was-not-asked-about.md): a second key paid again what a noted key had paid.
+- [5441](bug-5441-an-id-outside-its-column-was-dropped.md): an id outside its column was dropped from the results, and its row was paid again.
+- [5442](bug-5442-a-users-folder-was-taken-for-a-store.md): no output could be written in a folder named `invoices.issued`.
+- [5443](bug-5443-an-empty-signer-flag-was-not-heeded.md): `--signer-command=''` did not override the variable.
+- [5444](bug-5444-a-windows-title-had-no-flag.md): a title with an accent, as Excel saves it, could not be acknowledged.
+- [5445](bug-5445-key-new-made-an-unreadable-key.md): `key new me.pub` made a key that no command read.
+- [5446](bug-5446-the-state-check-read-other-files.md): the check of a Go application's state read other files than the build.
+- [5460](bug-5460-withdrawals-tipped-the-price-of-sales.md): ordinary withdrawals tipped the price of sales.
+- [5461](bug-5461-an-unpaid-call-raised-the-rate.md): a call that paid nothing raised everyone's rate without end.
+- [5462](bug-5462-a-call-at-the-rate-starved-between-two-bids.md): a call at the rate starved between higher and lower bids.
+- [5463](bug-5463-the-advised-tip-was-for-one-unit.md): the advised tip was for one unit.
+- [5464](bug-5464-a-payout-bid-for-its-first-row.md): a payout bid only for what its first row needed.
+- [5465](bug-5465-the-first-transfer-was-told-too-little.md): the first transfer was told too little.
+- [5490](bug-5490-one-key-is-the-whole-council.md): a chain for real money begins with one key as its whole council (open).
+- [5491 and 5492](bug-5491-an-unwitnessed-rekey-is-lost-with-no-wait.md): the witnesses can vouch for images that have lost a rekey (open).
+- [5493](bug-5493-a-resent-call-pays-a-stranger.md): after a restore, a call that names an account by its index pays a stranger (open).
+- [5494](bug-5494-a-restore-loses-an-issuers-stop.md): a restore lets a stopped issuer mint again at once (open).
