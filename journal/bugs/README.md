@@ -807,7 +807,12 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5241](bug-5241-sales-passed-higher-bids.md): sales passed higher bids that were larger.
 - [5260](bug-5260-a-balance-was-one-watchers-word.md): 5260: `balance` and `withdraw all` went by one watcher, though several were named.
 - [5280](bug-5280-a-signer-outlived-its-timeout.md): a signer that timed out at a terminal was not ended.
+- [5300](bug-5300-a-second-unbond-exits-3.md): a second `kestrel unbond` exits 3, and says "holds no seat" (open).
 - [5301](bug-5301-a-provider-trusted-a-notice-that-began-again.md): after an outage, a provider bought under a guest that it had not approved.
+- [5302](bug-5302-a-stipend-spoils-unbond.md): a defender that earns a stipend is often refused `unbond` (open).
+- [5303](bug-5303-an-amendment-gives-a-joiner-a-veto.md): an amendment of the window gives a veto to a seat that has never voted (open).
+- [5304](bug-5304-an-amendment-of-fees-costs-a-block.md): an amendment of the fees alone delays its block's withdrawals (open).
+- [5305](bug-5305-the-present-key-is-named-again.md): `playing-key` makes a move though the seat has that key (open).
 - [5320](bug-5320-a-restore-erased-surviving-ids.md): a payout that met a restore erased the ids of rows that had survived it.
 - [5321](bug-5321-status-called-a-lost-move-saved.md): 5321: `status --wait` exited 4, "saved", for a transfer that a restore had lost.
 - [5322](bug-5322-the-issuer-burned-for-a-lost-redemption.md): 5322: the example issuer burned for a redemption that a restore had undone.
@@ -820,6 +825,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5329](bug-5329-an-order-was-given-back-to-another-customer.md): 5329: the example exchange gave an expired order back to the wrong customer.
 - [5330](bug-5330-transfer-exited-0-for-a-lost-move.md): 5330: `transfer` exited 0 after the ledger had told it of the restore that lost the transfer.
 - [5331](bug-5331-an-undone-sweep-still-counted.md): 5331: after a restore had undone a sweep, the example exchange no longer credited that address.
+- [5340](bug-5340-a-new-authority-blinds-watchers.md): certificates that are reissued by the runbook cut off every watcher and provider (open).
+- [5341](bug-5341-a-leader-without-witnesses-keeps-the-lead.md): a leader that alone cannot reach the witnesses keeps the lead (open).
 - [5342](bug-5342-a-recovery-passed-over-the-backup.md): the runbook's recovery passed over a newer backup.
 - [5343](bug-5343-a-backup-dropped-its-oldest-state.md): a backup deleted the state from which its oldest blocks can be checked.
 - [5360](bug-5360-a-first-page-ended-below-the-floor.md): a feed's first page could end below the floor that it named.
