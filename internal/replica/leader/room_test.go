@@ -255,3 +255,26 @@ func TestOnlyASaleIsToldThePriceOfSalesInFullBlocksToo(t *testing.T) {
 		bug.Errorf("an ordinary withdrawal needs only a slot, and is told %v", going)
 	}
 }
+
+func TestAMoveAtTheRateGetsIntoTheBlockInWhichTheGuardReopens(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8192, 8<<20, shortHistory)
+	for w.rules.RoomForTransfers() > 0 {
+		w.keep(min(w.rules.RoomForTransfers(), 8192), chain.Transfer{To: user(0), Amount: 1})
+	}
+	for i := range 3 * 8192 {
+		w.send(i, 50, chain.Transfer{To: user(0), Amount: 1})
+	}
+	for blocks := 0; w.rules.RoomForTransfers() < 8192; blocks++ {
+		if blocks == 50 {
+			t.Fatal("the guard stays full")
+		}
+		w.commit(w.votes())
+	}
+	going := w.rates()
+	w.send(1, going.For(chain.KindPay), chain.Pay{To: user(0), Amount: 1})
+	w.commit(hearing.Lane{})
+	if bug := known.Bug(t, 5466); !w.saved(w.sent) {
+		bug.Errorf("a payment is left out at the rates %v", going)
+	}
+}
