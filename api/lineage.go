@@ -18,6 +18,13 @@ type Run struct {
 	Outages      uint64 // It is 0 until a majority of the replicas is first down, and rises each time that one is.
 }
 
+// The low OutageBits of a run's Outages count within its era, and the rest are that era.
+const (
+	OutageBits = 14
+	// FoundByWitnesses is where that count starts in an era that the witnesses called for. In one that the replicas were told of it starts at 0.
+	FoundByWitnesses = 1 << (OutageBits - 1)
+)
+
 // Lineage is the runs of one history, oldest first, with no height left out between them. It begins at block 1, unless
 // the blocks before were pruned by a release that kept no such record.
 type Lineage []Run

@@ -61,7 +61,7 @@ The finding suggested a mark on a disk that is known to be lost. That leaves the
 
 - One more round trip at each gate, and 131 more bytes in a report.
 - One sync of the archive at the first block after an outage.
-- One election after a conflict, and the firm wait begins a block or two later. A reseeded witness, or one that returns with an old conflict, now outdates receipts too.
+- One election after a conflict, and the firm wait begins a block or two later. A reseeded witness, or one that returns with an old conflict, begins an era too. Such an era at first outdated every receipt, which was [bug 5470](bugs/bug-5470-a-kept-blocks-receipt-was-refused.md).
 - A replica whose gate is shut cannot be backed up. `cp -a` still saves its disk.
 - Blocks below a gap that the record does not reach are no longer served. That is so only if a release before `727021fe` pruned them, on a chain that had had an outage.
 - A replica that copies its state from a peer of `727021fe` builds its index again, since that peer cannot say whether the state extends its own.

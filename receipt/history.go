@@ -34,6 +34,21 @@ func historyOf(statement map[string]string) api.Lineage {
 	return history
 }
 
+// toldEra is the newest era that began with a restore of which the replicas were told. It outdates every earlier receipt.
+// An era that the witnesses called for does not, so there the history decides.
+func toldEra(statement map[string]string) uint64 {
+	history := historyOf(statement)
+	if len(history) == 0 || history[len(history)-1].Outages&api.FoundByWitnesses == 0 {
+		return number(statement["era"])
+	}
+	for _, run := range slices.Backward(history) {
+		if run.Outages&api.FoundByWitnesses == 0 {
+			return run.Outages >> api.OutageBits
+		}
+	}
+	return 0
+}
+
 // checkHistory returns nil if no restore had undone a statement's block by the time that a recent one was signed.
 func checkHistory(statement, recent map[string]string) error {
 	own, now := historyOf(statement), historyOf(recent)
@@ -72,7 +87,7 @@ func standingOfNamed(statement map[string]string, own, now api.Lineage, eraNow u
 	switch standing, later := now.Has(block), ownLast.Began > last.Began; {
 	case later && number(statement["era"]) > eraNow:
 		return api.Stands
-	case later && standing == api.Lost:
+	case later && standing == api.Lost && number(statement["era"]) == eraNow:
 		return api.Unknown // By the clocks, it is the other whose history has been lost.
 	default:
 		return standing

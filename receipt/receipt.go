@@ -112,8 +112,9 @@ func Verify(r *api.SignedReceipt, id chain.ID, newer ...*api.Certificate) error 
 }
 
 // VerifyAgainst is Verify for a caller who also has a recent receipt of the chain, about anything.
-// The keys that it knows to be replaced do not count. A receipt of an earlier era, or of a block that the recent one's
-// history lacks, is ErrRestored. If the two do not say enough to decide that, the error is ErrCannotTell.
+// The keys that it knows to be replaced do not count. A receipt from before a restore that the replicas were told of,
+// or of a block that the recent one's history lacks, is ErrRestored.
+// If the two do not say enough to decide that, the error is ErrCannotTell.
 func VerifyAgainst(r *api.SignedReceipt, id chain.ID, recent *api.SignedReceipt) error {
 	if err := Verify(recent, id); err != nil {
 		return fmt.Errorf("the recent receipt does not hold: %w", err)
@@ -125,7 +126,7 @@ func VerifyAgainst(r *api.SignedReceipt, id chain.ID, recent *api.SignedReceipt)
 	if err := Verify(r, id, newer...); err != nil {
 		return err
 	}
-	if Era(r) < Era(recent) {
+	if Era(r) < toldEra(recent.Statement) {
 		return ErrRestored
 	}
 	return checkHistory(r.Statement, recent.Statement)

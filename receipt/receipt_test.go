@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -104,6 +105,7 @@ func TestARecentReceiptRefusesAnEarlierEraAndReplacedKeys(t *testing.T) { // bug
 func TestARecentReceiptRefusesABlockThatItsHistoryLacks(t *testing.T) {
 	var cases []struct {
 		Name, Recent, Want string
+		RecentEra          string `json:"recent_era"`
 		Statement          map[string]string
 	}
 	text, err := os.ReadFile("../api/testdata/histories.json")
@@ -113,7 +115,7 @@ func TestARecentReceiptRefusesABlockThatItsHistoryLacks(t *testing.T) {
 	for _, c := range cases {
 		r, recent := paid(), paid()
 		maps.Copy(r.Statement, c.Statement)
-		recent.Statement["history"] = c.Recent
+		recent.Statement["history"], recent.Statement["era"] = c.Recent, cmp.Or(c.RecentEra, "0")
 		want := map[string]error{"stands": nil, "lost": ErrRestored, "unknown": ErrCannotTell}[c.Want]
 		if err := VerifyAgainst(signedBy(r, 1, 1, 2, 3), chainID, signedBy(recent, 1, 1, 2, 3)); !errors.Is(err, want) {
 			t.Errorf("if %s, the error is %v, and not %v", c.Name, err, want)

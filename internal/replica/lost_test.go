@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/backup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/receipt"
 )
 
 // payment makes one, and returns once the ledger has called it saved.
@@ -166,6 +168,53 @@ func TestOneEraBeginsIfTheWitnessesFindARestoreAndNoneAfterAPowerCut(t *testing.
 				t.Fatalf("one restore and a power cut began the eras %d and %d", after.Era, s.status().Era)
 			}
 		}
+	})
+}
+
+// receiptOf has a majority sign for a move.
+func (c *cluster) receiptOf(saved chain.Receipt) *api.SignedReceipt {
+	c.t.Helper()
+	signed, err := c.dial().Receipt(c.ctx, saved.ID)
+	must(c.t, err)
+	return signed
+}
+
+func TestARestoreThatTheWitnessesFindOutdatesOnlyTheReceiptsOfLostBlocks(t *testing.T) { // bug 5470
+	simulate(t, func(t *testing.T) {
+		s := newWitnessedStream(t)
+		check := func(which string, r *api.SignedReceipt, want error) {
+			if err := receipt.VerifyAgainst(r, s.genesis.ID(), s.receiptOf(s.payment())); !errors.Is(err, want) {
+				t.Errorf("the receipt %s gives %v, and not %v", which, err, want)
+			}
+		}
+		beforeFlag := s.receiptOf(s.payment())
+		s.restoreImages(s.images(), true)
+		s.pass(6)
+		s.restoreImages(s.images(), false)
+		s.pass(6)
+		var kept []*api.SignedReceipt
+		for range 2 {
+			kept = append(kept, s.receiptOf(s.payment()))
+			s.pass(2)
+			putBack := s.image()
+			lost := s.receiptOf(s.payment())
+			s.awaitWitnessed()
+			putBack()
+			if s.pass(6); s.status().Era <= receipt.Era(lost) {
+				t.Fatal("no era began")
+			}
+			s.awaitWitnessed()
+			s.restoreImages(s.images(), false)
+			s.pass(6)
+			check("from before a restore with the flag", beforeFlag, receipt.ErrRestored)
+			check("of a lost block", lost, receipt.ErrRestored)
+			for _, r := range kept {
+				check("of a kept block", r, nil)
+			}
+		}
+		s.restoreImages(s.images(), true)
+		s.pass(6)
+		check("from before the next restore with the flag", kept[1], receipt.ErrRestored)
 	})
 }
 

@@ -56,8 +56,21 @@ function standingOfUnnamed(statement: Statement, now: Run[]): Standing {
   return new Set(all).size === 1 ? all[0]! : has(now, { height });
 }
 
-/** Says whether a restore had undone a statement's block by the time that a recent one was signed. */
+/** An era has so many values of `outages`. One that the witnesses called for uses the upper half. */
+const outagesInAnEra = 2 ** 14;
+
+/** Is the newest era that began with a restore of which the replicas were told. It outdates every earlier receipt. */
+function toldEra(statement: Statement): bigint {
+  const runs = historyOf(statement);
+  const told = runs.filter((run) => run.outages % outagesInAnEra < outagesInAnEra / 2).at(-1);
+  if (told === runs.at(-1)) return BigInt(statement.era ?? 0);
+  return BigInt(Math.floor((told?.outages ?? 0) / outagesInAnEra));
+}
+
+/** Says whether a restore had outdated a statement, or undone its block, by the time that a recent one was signed. */
 export function standingOf(statement: Statement, recent: Statement): Standing {
+  const [era, eraNow] = [BigInt(statement.era ?? 0), BigInt(recent.era ?? 0)];
+  if (era < toldEra(recent)) return 'lost';
   const [own, now] = [historyOf(statement), historyOf(recent)];
   if (now.length === 0) return 'unknown';
   if (own.length === 0) return standingOfUnnamed(statement, now);
@@ -69,7 +82,7 @@ export function standingOf(statement: Statement, recent: Statement): Standing {
   const standing = has(now, { height, time, ...(hasItsStart(own, run) && { began: run.began }) });
   // An era alone does not show which of the two is later, since old images bring back an old era.
   const later = own.at(-1)!.began > last.began;
-  if (later && BigInt(statement.era ?? 0) > BigInt(recent.era ?? 0)) return 'stands';
+  if (later && era > eraNow) return 'stands';
   // By the clocks, it may be the other whose history has been lost.
-  return later && standing === 'lost' ? 'unknown' : standing;
+  return later && standing === 'lost' && era === eraNow ? 'unknown' : standing;
 }

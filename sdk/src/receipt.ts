@@ -129,7 +129,7 @@ const eraOf = ({ statement }: SignedReceipt) => BigInt(statement.era ?? 0);
 export function verifyReceiptAgainst(receipt: SignedReceipt, chain: string, recent: SignedReceipt): Record<string, string> {
   verifyReceipt(recent, chain);
   const statement = verifyReceipt(receipt, chain, [...recent.roster, ...recent.signatures.map((s) => s.signer!)]);
-  const standing = eraOf(receipt) < eraOf(recent) ? 'lost' : standingOf(statement, recent.statement);
+  const standing = standingOf(statement, recent.statement);
   if (standing !== 'stands') throw new BadReceipt(standing === 'lost' ? 'restored' : 'cannot-tell');
   return statement;
 }

@@ -95,8 +95,9 @@ async function receiptOf(figures) {
 const paidAt = (height, history = '1-0-1000-0-0') => ({ fact: 'paid', block_height: `${height}`, block_time: `${height}000`, history });
 
 test('a receipt stands against a recent one just when the Go verifier says so', () => {
-  for (const { name, statement, recent, want } of JSON.parse(readFileSync(new URL('../../api/testdata/histories.json', import.meta.url))))
-    assert.equal(standingOf(statement, { history: recent }), want, name);
+  const cases = JSON.parse(readFileSync(new URL('../../api/testdata/histories.json', import.meta.url)));
+  for (const { name, statement, recent, recent_era: era, want } of cases)
+    assert.equal(standingOf(statement, { history: recent, era }), want, name);
 });
 
 test('the receipt of a block that was lost with no flag is refused (bug 3002)', async () => {

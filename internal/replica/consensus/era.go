@@ -1,6 +1,10 @@
 package consensus
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+)
 
 // An accepted loss gives up entries that were committed, and a disk that holds them may yet come back.
 // If the ledger went on in the next term, that disk could hold other entries at the same positions, or a
@@ -28,15 +32,17 @@ func firstTermAfterLoss(highest uint64, unixTime int64) uint64 {
 
 // beginEra is for a loss that shows only once the gates have opened. The leader stands again, as if it had been
 // handed the lead in the new era. That is an election like any other, so it gives up no committed entry.
+// The term says that the witnesses called for this era, since such a one outdates no receipt whose block stands.
 func (c *core) beginEra(term uint64, unixTime int64) {
 	if v := c.view(); v.Leading && v.Term == term {
-		c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.id)), Term: new(firstTermAfterLoss(term, unixTime))})
+		first := firstTermAfterLoss(term, unixTime) + api.FoundByWitnesses<<outageShift
+		c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.id)), Term: &first})
 	}
 }
 
 // OpensEra reports whether a loss was accepted, and no outage has come between that and a position.
 func (p Position) OpensEra() bool {
-	return p.Era() > 0 && p.Outages() == p.Era()<<(eraShift-outageShift)
+	return p.Era() > 0 && p.Outages()&^api.FoundByWitnesses == p.Era()<<api.OutageBits
 }
 
 // agreedTermAfterLoss gives every gate a term of the same era, whenever it opens. If each chose its own, the last to open
@@ -61,7 +67,7 @@ func bootsOf(all map[ID]report) (sum nonce) {
 }
 
 // outageShift parts an era's terms into runs. To run over into the next costs only a needless window of care.
-const outageShift = 10
+const outageShift = eraShift - api.OutageBits
 
 // Outages differs between two committed positions if a majority was down between them, or a loss was accepted. Their disks
 // may have been put back to an earlier time then, and they cannot tell. The term holds that fact, so it reaches whoever leads.
