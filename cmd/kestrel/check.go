@@ -15,6 +15,7 @@ type checkCmd struct {
 	Dir string `arg:"" type:"existingdir" help:"The record, or the output of a drill."`
 
 	ReferenceBlocks uint64 `placeholder:"N" help:"Let a reference pay again after this many blocks, as the ledger's status says. By default it never may."`
+	Upgraded        bool   `help:"Say that every replica ran this release from the first block, so that a settlement without an awaited seat's vote fails the record. A drill's record says so itself."`
 
 	// Dump chooses only the output. It is off because nothing is then judged; turn it on to read the record behind a violation. No
 	// gain was measured, and no journal entry covers it.
@@ -37,6 +38,9 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	}
 	debug.SetGCPercent(check.GCPercent)
 	r.ReferenceBlocks = c.ReferenceBlocks
+	if c.Upgraded {
+		r.Note.UpgradedThrough = record.EveryBlock
+	}
 	report, err := check.Record(ctx, r)
 	if err != nil {
 		return err

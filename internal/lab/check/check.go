@@ -10,8 +10,8 @@
 //     users.go and market.go for fees, admission and sales; tree.go,
 //     agreement.go and records.go for the rules of continuous settlement;
 //     amend.go for amendments; debts.go for debts; witnesses.go for the wait; kernel.go for applications;
-//     assets.go and purses.go for assets; votes.go and
-//     buckets.go for docs/votes.md, whose promises are in electors.go);
+//     assets.go and purses.go for assets; votes.go, buckets.go and
+//     awaited.go for docs/votes.md, whose promises are in electors.go);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
 //     request that it settles (audit.go, sales.go, creditors.go, books.go). What a call to an application
 //     moved, it takes from the machine, and holds to the kernel's promises (calls.go);

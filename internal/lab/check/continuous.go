@@ -13,8 +13,9 @@ import (
 
 // Continuity measures a whole run of a continuous chain.
 type Continuity struct {
-	AgreedEpochs       int     `json:"agreed_epochs"`  // by an agreement or by votes
-	SettledEpochs      int     `json:"settled_epochs"` // by votes
+	AgreedEpochs       int     `json:"agreed_epochs"`   // by an agreement or by votes
+	SettledEpochs      int     `json:"settled_epochs"`  // by votes
+	CarelessEpochs     int     `json:"careless_epochs"` // of those, without an awaited seat's vote
 	PendingEpochsMax   uint64  `json:"pending_epochs_max"`
 	Records            int     `json:"records"`
 	UnrecordedMiBMax   float64 `json:"unrecorded_mib_max"` // as the guard counts them
@@ -44,6 +45,7 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 			f.AgreedEpochs, f.SettledEpochs = f.AgreedEpochs+1, f.SettledEpochs+1
 		}
 	}
+	f.CarelessEpochs += len(m.passed)
 	f.resumption.observe(b)
 	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
 	load := m.open.plus(m.unrecorded(m.open.epoch - 1))

@@ -64,13 +64,15 @@ type silence struct {
 	playing chain.Key
 	missed  uint64 // the first epoch to close since then
 	ticks   uint64 // the counted ticks since that close, outside disputes and waits
+	passed  bool   // A game has passed it over.
 }
 
 // silences are by the seats' owners.
 type silences map[chain.Key]*silence
 
 // checkBroken holds the rules to their promise that a dead or stuck seat delays users for one window, and then no more.
-// So it has no veto once a window has passed since the first epoch that it missed, or a game has confirmed that epoch or a later one.
+// So it is no elector once a window has passed since the first epoch that it missed. Once a game has confirmed that epoch
+// or a later one, for which the seat is not excused, it is not awaited either, and that lasts. Until then it may be, by rule 38.
 func (c *checker) checkBroken(all silences, b *chain.Block, m *model) {
 	maps.DeleteFunc(all, func(key chain.Key, _ *silence) bool { return m.seats[key] == nil || !m.votes() })
 	if !m.votes() {
@@ -85,20 +87,16 @@ func (c *checker) checkBroken(all silences, b *chain.Block, m *model) {
 		if b.Tick && m.counts && quiet.missed < b.Outcome.Epoch && !m.contested() && m.sparedTicks == 0 {
 			quiet.ticks++
 		}
-		won := slices.ContainsFunc(b.Outcome.Confirmations(), func(won chain.Confirmation) bool { return !won.Settled() && won.Epoch >= quiet.missed })
-		if m.wary == 0 && m.tokens(s) > 0 && (won || quiet.ticks > m.played().Window) {
-			c.report(SecondWindow, b.Height, "the seat %s has not voted since before epoch %d closed, and has cost a window, but its bucket still holds %d tokens",
+		won := slices.ContainsFunc(b.Outcome.Confirmations(), func(won chain.Confirmation) bool {
+			return !won.Settled() && won.Epoch >= quiet.missed && won.Epoch > s.excused
+		})
+		awaited := m.awaited(s)
+		quiet.passed = quiet.passed || won && !awaited
+		if m.wary == 0 && (awaited && (won || quiet.passed) || m.tokens(s) > 0 && quiet.ticks > m.played().Window) {
+			c.report(SecondWindow, b.Height, "the seat %s has not voted since before epoch %d closed, and has cost a window, but is still awaited, with %d tokens",
 				key, quiet.missed, m.tokens(s))
 			delete(all, key)
 		}
-	}
-}
-
-// checkSettled reports a block that leaves out a settlement that is due. Only a tick is judged,
-// since only that shows that a majority has reported in the leader's term.
-func (c *checker) checkSettled(b *chain.Block, m *model) {
-	if b.Tick && m.unsettled {
-		c.report(SlowSettlement, b.Height, "it is a tick, and leaves out a settlement for which every elector has voted")
 	}
 }
 

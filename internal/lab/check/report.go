@@ -239,6 +239,9 @@ func (r *Report) String() string {
 	if r.Unjudged > 0 {
 		fmt.Fprintf(&text, "%d answers were not judged, since the record ends at block %d.\n", r.Unjudged, r.Blocks)
 	}
+	if r.CarelessEpochs > 0 {
+		fmt.Fprintf(&text, "Epochs that were settled without an awaited seat's vote: %d. Only a leader of an earlier release may do that.\n", r.CarelessEpochs)
+	}
 	if r.OK {
 		fmt.Fprintf(&text, "Every promise held, through block %d.\n", r.Blocks)
 	}

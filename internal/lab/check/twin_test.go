@@ -175,6 +175,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		w.t.Fatalf("block %d, whose tick is %t and which records %d: %v", b.Height, b.Tick, b.Recorded, c.violations())
 	}
 	w.compareOrders(mirror, playing, *b)
+	w.compareAwaited()
 	if w.random.IntN(10) == 0 {
 		snapshot := w.ledger.Snapshot()
 		w.ledger = w.newLedger()

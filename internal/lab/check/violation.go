@@ -33,6 +33,8 @@ const (
 	SecondWindow    Rule = "second_window"    // a seat that has stopped voting kept its veto for more than a window
 	SlowSettlement  Rule = "slow_settlement"  // a tick left out a settlement that was due
 
+	CarelessSettlement Rule = "careless_settlement" // an epoch was settled without the vote of a seat that was awaited
+
 	Deadline     Rule = "deadline"      // a withdrawal was paid late, or never
 	SlowMove     Rule = "slow_move"     // a true move stayed due through more ticks than a move is allowed
 	NoTicks      Rule = "no_ticks"      // blocks stopped being ticks, with no excuse
@@ -58,7 +60,7 @@ const (
 func (r Rule) promise() int {
 	switch r {
 	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, WrongDebt, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongSupply, WrongAgreement, WrongRoll,
-		WrongTally, WrongSettlement, Outvoted:
+		WrongTally, WrongSettlement, CarelessSettlement, Outvoted:
 		return 1
 	case Deadline, SlowMove, SlowSettlement, SecondWindow, NoTicks, WrongRefusal:
 		return 2

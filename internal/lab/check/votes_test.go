@@ -224,7 +224,7 @@ func TestTheModelAndTheLedgerCountTheSameVotes(t *testing.T) {
 
 // replayVotes has a new model follow some blocks, on a run whose notes say that no fault came.
 func (w *voters) replayVotes(plant func(*model, []*chain.Block)) []Violation {
-	c := &checker{Record: &record.Record{Genesis: w.Genesis}, constants: w.Genesis.Constants, id: w.Genesis.ID()}
+	c := &checker{Record: &record.Record{Genesis: w.Genesis, Note: record.Note{UpgradedThrough: w.Note.UpgradedThrough}}, constants: w.Genesis.Constants, id: w.Genesis.ID()}
 	for _, b := range w.built {
 		own := *b
 		own.Entries = slices.Clone(b.Entries)

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -47,7 +48,7 @@ func newDirector(ctx context.Context, s *stage) *director {
 		recoveries: &recoveries{runner: rn},
 	}
 	d.injector = newInjector(rn, d.restarted, d.censorship.enforce)
-	d.roller = &roller{injector: d.injector}
+	d.roller = &roller{injector: d.injector, ownThrough: record.EveryBlock}
 	return d
 }
 

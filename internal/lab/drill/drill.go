@@ -272,6 +272,7 @@ func (s *supervisor) closeRecord(observer *record.Observer) error {
 	s.record.Note(record.Note{
 		Honest: s.honestOwners(), Providers: keysOf(s.buyers), Complete: true, FaultyGuest: s.Robbed() >= 0, Epochs: epochs, Imposed: s.censorship.imposed,
 		Faulted: s.injector.faulted, Hindered: s.injector.hindrances.end(time.Now()), StarvedLeader: s.starvedLeader.lapses, StarvedHonest: s.starvedHonest.lapses,
+		UpgradedThrough: s.roller.ownThrough,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
 	defer cancel()

@@ -20,6 +20,8 @@ type roller struct {
 	last chan struct{} // It is closed once the newest roll has ended, and is nil before the first.
 
 	nodes, inDispute int // as in Report
+
+	ownThrough uint64 // Up to this block, every node has run the drill's own program.
 }
 
 // start begins one of the scenario's rolls, once those before it have ended. It is called with the lock held.
@@ -97,7 +99,9 @@ func (r *roller) awaitSafeToStop(ctx context.Context, v *victim) error {
 func (r *roller) announce(v *victim, program string) *harm {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.nodes++
+	if r.nodes++; program == r.OtherProgram {
+		r.ownThrough = min(r.ownThrough, r.now.height)
+	}
 	if sent := r.load.Progress(); r.disputing() && (r.flow == nil || sent.Saved+sent.Refused < sent.Planned) {
 		r.inDispute++
 	}

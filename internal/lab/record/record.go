@@ -153,6 +153,9 @@ type Served struct {
 	Hash    chain.Hash `json:"hash"` // of its header
 }
 
+// EveryBlock is a height that no block is above, and that any reader of JSON keeps exact.
+const EveryBlock = 1 << 53
+
 // Note tells the checker what the ledger's API cannot.
 type Note struct {
 	// Honest are the honest validators, whose submissions are not recorded.
@@ -168,6 +171,8 @@ type Note struct {
 	// Epochs says that the run lasted until this many epochs should have been
 	// paid in full.
 	Epochs uint64 `json:"epochs,omitempty"`
+	// UpgradedThrough says that no leader of an earlier release made a block up to this one. The blocks do not show that.
+	UpgradedThrough uint64 `json:"upgraded_through,omitempty"`
 	// Imposed are blocks in which every honest validator was censored or held down.
 	Imposed []uint64 `json:"imposed,omitempty"`
 	// Faulted are blocks in which a fault was on an honest validator, or kept them all from a quorum.
@@ -194,6 +199,7 @@ func (n *Note) add(more Note) {
 	n.FaultyGuest = n.FaultyGuest || more.FaultyGuest
 	n.Unfinished += more.Unfinished
 	n.Epochs = max(n.Epochs, more.Epochs)
+	n.UpgradedThrough = max(n.UpgradedThrough, more.UpgradedThrough)
 	n.Imposed = append(n.Imposed, more.Imposed...)
 	n.Faulted = append(n.Faulted, more.Faulted...)
 	n.Hindered = append(n.Hindered, more.Hindered...)
