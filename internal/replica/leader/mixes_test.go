@@ -196,8 +196,16 @@ func (m *mix) block(lane hearing.Lane) {
 	}
 }
 
-// inspect is the log. It drafts the block again as far as its last user's move, and tries there each move that was left out.
+// inspect is the log.
 func (m *mix) inspect(ctx context.Context, term uint64, data []byte) error {
+	if err := m.checkRoomUsed(data); err != nil {
+		m.Error(err)
+	}
+	return m.mustTake(ctx, term, data)
+}
+
+// checkRoomUsed drafts a block again as far as its last user's move, and tries there each move that was left out.
+func (m *mix) checkRoomUsed(data []byte) error {
 	_, encoded := rates.Cut(data)
 	b, err := chain.DecodeBlock(encoded)
 	must(m.T, err)
@@ -205,6 +213,7 @@ func (m *mix) inspect(ctx context.Context, term uint64, data []byte) error {
 		b.Entries = b.Entries[:end]
 	}
 	d, spareBytes, taken := m.rules.Draft(b.Time), pool.MaxBlockBytes-pool.EndingBytes, map[uint64]bool{}
+	defer func() { d.End().Undo() }()
 	for _, e := range b.Entries {
 		if reason := d.Try(e); reason != chain.OK {
 			m.Fatal(reason)
@@ -217,10 +226,35 @@ func (m *mix) inspect(ctx context.Context, term uint64, data []byte) error {
 	for salt, e := range m.waiting {
 		// A call may have to leave fuel to a higher one.
 		if !taken[salt] && !e.Move.Kind().Fuelled() && d.Room() > pages && e.Size() < spareBytes && d.Try(e) == chain.OK {
-			m.Errorf("block %d leaves out a %s that tips %d, with %d slots to spare", b.Height, e.Move.Kind(), e.Tip, d.Room()-pages)
-			break
+			return fmt.Errorf("block %d leaves out a %s that tips %d, with %d slots to spare", b.Height, e.Move.Kind(), e.Tip, d.Room()-pages)
 		}
 	}
-	d.End().Undo()
-	return m.mustTake(ctx, term, data)
+	return nil
+}
+
+// The planted leader loses one move that bids the rate.
+func TestALeaderThatLeavesOutABidIsFoundIfThereWasRoom(t *testing.T) {
+	const slots = 2048
+	for crowd, room := range map[int]bool{slots / 2: true, 2 * slots: false} {
+		for _, loses := range []bool{false, true} {
+			m := &mix{world: newWorld(t, slots, 8<<20)}
+			var found error
+			m.propose = func(ctx context.Context, term uint64, data []byte) error {
+				found = m.checkRoomUsed(data)
+				return m.mustTake(ctx, term, data)
+			}
+			move := inAsset(0, chain.Transfer{To: user(0)})
+			for i := range crowd {
+				m.send(i, 0, move)
+			}
+			if tip := m.rates().ForMove(move.Kind(), false); loses {
+				m.waiting[m.sent+1] = chain.Entry{Sender: user(1), Expiry: m.rules.Height() + 100, Salt: m.sent + 1, Tip: tip, Move: move}
+			} else {
+				m.send(1, tip, move)
+			}
+			if m.commit(hearing.Lane{}); (found != nil) != (loses && room) {
+				t.Errorf("beside %d moves, where losing the bid is %t, the check says %v", crowd, loses, found)
+			}
+		}
+	}
 }
