@@ -42,7 +42,7 @@ type safeToStopCmd struct {
 func (*safeToStopCmd) Help() string {
 	return "For a replica, it exits 0 only if every other replica serves, stores a new block, is no worse off than this one for ticks or for room, and holds the recorded states and every block within its retention. " +
 		"The replica may then be restarted, emptied or replaced. Ask again before the next one.\n\n" +
-		"For a validator, it exits 0 only if its twin is up to date and reaches most replicas, or its seat is vacated and any successor's bucket is full."
+		"For a validator, it exits 0 only if its twin is up to date and reaches most replicas, or its seat is vacated and any successor is connected and votes in time."
 }
 
 func (c *safeToStopCmd) Run(ctx context.Context) error {

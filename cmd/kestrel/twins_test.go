@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -74,15 +76,15 @@ func TestALateSeatIsShownEverywhereAndHandsOverWhenItIsBack(t *testing.T) {
 
 	term.chain.Validators[0].Kill()
 	term.run("kestrel withdraw 2")
-	b.see("0 of 1 seat on time", "has been overdue for")
+	b.see("0 of 1 seat on time", `Withdrawals wait for it. It has owed a vote for \d+ blocks`)
 	term.run("kestrel status", "Seats    0 of 1 on time", owner, "It has voted up to epoch 1")
 	b.click("See every seat")
-	b.see("Worst first", `no veto\s+0 of \d+ tokens. Nobody waits for it`)
+	b.see("Worst first", `late\s+0 of \d+ tokens. Withdrawals wait for it.*Its bucket has been empty`) // Only a game would pass it over.
 	b.shoot("seats")
 	b.do(chromedp.EmulateViewport(360, 740))
 	b.holds(`document.documentElement.scrollWidth <= 360`)
 	b.find(owner)
-	b.see("Its seat", "no veto")
+	b.see("Its seat", `late\s+0 of \d+ tokens`)
 	series := func(name, value string) string {
 		return strings.NewReplacer("N", name, "V", value, "O", owner).Replace(`kestrel_ledger_seat_N{owner="O"} V`) + "\n"
 	}
@@ -90,14 +92,29 @@ func TestALateSeatIsShownEverywhereAndHandsOverWhenItIsBack(t *testing.T) {
 
 	must(t, term.chain.Validators[0].Start())
 	term.run(`until curl -s $V/metrics | grep '^kestrel_validator_tokens [1-9]'; do sleep 0.1; done`)
-	term.run(`successor=$(kestrel key show $KESTREL_KEY)
-		until kestrel join validator $R --chain $(jq -r .chain genesis/genesis.json) --owner $successor --twin-listen $N; do sleep 0.1; done
-		cmp validator/validator.key validator-twin/validator.key
-		kestrel validator --config validator-twin/config.toml 2>successor.log & trap 'kill $(jobs -p)' EXIT
-		kestrel bond
-		kestrel playing-key $(kestrel key show validator/validator.key)
-		kestrel unbond --key owner1.key 2>&1
-		kestrel safe-to-stop $V --successor $successor 2>&1 && exit 1
-		until kestrel safe-to-stop $V --successor $successor; do kestrel withdraw 1 --anew --wait >/dev/null; done`,
-		"that one's bucket is full", "until it is vacated", "its seat is vacated, and its successor's bucket is full")
+	successor := term.run("kestrel key show $KESTREL_KEY")
+	term.run(`until kestrel join validator $R --chain $(jq -r .chain genesis/genesis.json) --owner ` + successor + ` --twin-listen $N; do sleep 0.1; done
+		cmp validator/validator.key validator-twin/validator.key`)
+	term.runBeside("kestrel validator --config validator-twin/config.toml")
+	term.run("kestrel bond; kestrel playing-key $(kestrel key show validator/validator.key)")
+	term.run("kestrel unbond --key owner1.key 2>&1", "until that one has voted")
+	safeToStop := "kestrel safe-to-stop $V --successor " + successor
+	term.fail(safeToStop, "until it is vacated")
+
+	// A window of ticks must pass, and only those that follow users' moves count. Commands in turn would make one at a time.
+	ledger, secret := term.ledger(), term.secret(setup.TreasuryKey)
+	ctx, stop := context.WithCancel(term.ctx)
+	var user sync.WaitGroup
+	defer user.Wait()
+	defer stop()
+	user.Go(func() {
+		for ctx.Err() == nil {
+			if _, err := ledger.Send(ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 1}); err != nil && ctx.Err() == nil {
+				t.Errorf("a withdrawal during the hand-over: %v", err)
+				return
+			}
+		}
+	})
+	term.run("until "+safeToStop+"; do kestrel withdraw 1 --anew --wait >/dev/null; done",
+		"its seat is vacated, and its successor has voted for the newest confirmed epoch")
 }

@@ -144,7 +144,7 @@ func (w *Wallet) checkSeat(ctx context.Context, j *job) error {
 
 // untilVacated is for an owner who leaves. The seat outlasts its stake, and withdrawals need its votes meanwhile.
 const untilVacated = "Keep your validator running until kestrel balance shows no seat. If it stops sooner, everyone's withdrawals wait for it.\n" +
-	"If another seat takes over from yours, keep it running until that one's bucket is full too, since nobody may defend the bridge otherwise.\n" +
+	"If another seat takes over from yours, keep it running until that one has voted too, since nobody may defend the bridge otherwise.\n" +
 	"This waits for both: kestrel safe-to-stop HOST:PORT --successor ADDRESS --wait"
 
 var nouns = map[string]string{
