@@ -156,6 +156,19 @@ async function newSeller() {
   return { key, least, offer };
 }
 
+// A seller who has one quote waits only 50 ms for the others. So this holds back each until all that were asked for are ready.
+function quotingTogether(send) {
+  const asked = [];
+  return async (url, init) => {
+    if (!url.endsWith('/Quote') || url.includes('//hangs')) return send(url, init);
+    const answer = send(url, init).then(async (whole) => new Response(await whole.arrayBuffer(), whole));
+    asked.push(answer);
+    await sleep(0); // The others are asked in this turn too.
+    await Promise.allSettled(asked);
+    return answer;
+  };
+}
+
 describe('a devnet', { timeout: 600_000 }, () => {
   before(() => run('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root }));
   after(() => rmSync(dir, { recursive: true }));
@@ -267,7 +280,7 @@ describe('a devnet', { timeout: 600_000 }, () => {
         return offer(Key.generate(), { price: 25_00n }, url.includes('//bait') ? 25_00 : 1); // No such key has any money.
       };
       const providers = ['hangs.example', 'forges.example', ...fourOf('bait'), ...options.providers];
-      const c = new Client({ ...options, providers, fetch: hostile });
+      const c = new Client({ ...options, providers, fetch: quotingTogether(hostile) });
       assert.equal((await c.quote(key.address, 25_00n)).least, least);
       assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)), { least })).arrived, least);
       assert.ok(submitted >= 2);
@@ -294,9 +307,12 @@ describe('a devnet', { timeout: 600_000 }, () => {
       let broke = true;
       const hostile = async (url, init) => {
         if (url.includes('.example')) return offer(treasury, { price: 24_55n, floor: 0n });
-        return broke && url.endsWith('/Quote') ? offer(Key.generate(), {}) : fetch(url, init);
+        if (!url.endsWith('/Quote')) return fetch(url, init);
+        // The real provider would rightly give no quote, or a stale one, whenever it was short of a core.
+        return broke ? offer(Key.generate(), {}) : offer(treasury, { floor: 0n });
       };
-      const c = new Client({ ...options, providers: [...fourOf('dear'), ...options.providers], fetch: hostile });
+      const providers = [...fourOf('dear'), ...options.providers];
+      const c = new Client({ ...options, providers, fetch: quotingTogether(hostile) });
       const sell = async () => (await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)))).arrived;
       assert.equal(await sell(), 24_53n);
       broke = false;

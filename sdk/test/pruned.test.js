@@ -27,11 +27,13 @@ test('says so when all have pruned it', async () => {
   await assert.rejects(ask(1, 2), (error) => error instanceof Pruned && error.message.includes('before block 900'));
 });
 
-test('does not take a replica that cannot answer for a moment to have pruned it', async () => {
-  let asked = 0;
+test('does not take a replica that cannot answer for a moment to have pruned it', async (t) => {
+  let [asked, now] = [0, 0];
+  t.mock.method(Date, 'now', () => now); // The client waits for 4 s by this clock, which must not count a stall of this thread.
   const shaky = async (url, init) => {
     if (new URL(url).port !== '3' || ++asked > 2) return fetch(url);
     if (asked === 2) return Response.json({ code: 'unavailable', message: 'an election is under way' }, { status: 503 });
+    now += 2100; // That is the silence, and the pause after it.
     await sleep(20_000, undefined, { signal: init.signal });
   };
   assert.equal((await askWith(shaky, 1, 2, 3)).move.saved.height, 7n);
