@@ -1,10 +1,6 @@
 package main
 
-import (
-	"testing"
-
-	"github.com/kestrel-bridge/kestrel/internal/setup"
-)
+import "testing"
 
 // These tests are of one rule: the directory that a command names never makes its payment another.
 
@@ -88,10 +84,10 @@ func TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment(t *testing.
 }
 
 func TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce(t *testing.T) { // bug 576
-	term := startChainWith(t, func(plan *setup.Plan) { plan.Constants.MoveLifetime = 60 })
+	term := startChainWith(t, withLifetimeToOutwait)
 	shop, pay := term.shop()
 	term.killTwo(pay, false, "--anew --orders-dir a", "--anew --orders-dir b")
-	term.awaitBlocks(31)
+	term.awaitBlocks(lifetimeToOutwait/2 + 1)
 	term.run("cp -a a copy")
 	term.run(pay+" --anew --orders-dir a", "signed again with the same reference", "Saved in block")
 	term.repeat(pay+" --anew --orders-dir copy", "already made this move") // Its order has been replaced already.

@@ -57,11 +57,11 @@ func TestARetryWithAnewDoesNotPayBesideTheKilledRunsOfItsOrder(t *testing.T) {
 }
 
 func TestANamedPaymentWhoseOlderOrderHasExpiredIsMadeUnderItsName(t *testing.T) {
-	term := startChainWith(t, withShortOrders)
+	term := startChainWith(t, withLifetimeToOutwait)
 	shop, pay := term.shop()
 	id := term.storeAsBefore("treasury.key.orders", "one", chain.Pay{To: chain.KeyOf(term.secret("shop.key")), Amount: 10_00}, false)
 	term.fail(pay+"0 --reference one", "already that of another move")
-	term.awaitBlocks(32)
+	term.awaitBlocks(lifetimeToOutwait/2 + 2)
 	term.run(pay+" --reference one", id+", which has expired unsaved", "Saved in block")
 	term.run(inNewBox+pay+" --reference one; "+pay+" --reference one", "already made this move")
 	term.holds(shop, 10)

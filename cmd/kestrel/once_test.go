@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // The first is held up before it has made its order, or after, while others begin and end.
@@ -78,7 +77,7 @@ func TestAKeyReadsOnlyItsOwnChainAndPassesOverAForeignReplica(t *testing.T) {
 
 // A withdrawal waits because the exchange's account is empty, and its request is then given to another customer.
 func TestTheExampleExchangeGivesBackToWhomItDebited(t *testing.T) {
-	program, term := buildExchange(t), startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
+	program, term := buildExchange(t), startChainWith(t, withLifetimeToOutwait)
 	hot, deposits, to := term.run("kestrel key new exchange.key"), term.run("kestrel key new deposits.key"), term.run("kestrel key show $KESTREL_KEY")
 	term.run("kestrel pay " + hot + " 0.01; kestrel pay " + deposits + " 1")
 	runUntil := func(customer, condition string) {

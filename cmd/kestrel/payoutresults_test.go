@@ -19,14 +19,19 @@ import (
 
 func withShortOrders(p *setup.Plan) { p.Constants.MoveLifetime = 60 }
 
+// lifetimeToOutwait is for a test that must outwait an order. Every other order of that test must be saved within half of it, which is 10 s.
+const lifetimeToOutwait = 200
+
+func withLifetimeToOutwait(p *setup.Plan) { p.Constants.MoveLifetime = lifetimeToOutwait }
+
 func TestAForgottenRowIsNotCalledRejectedOnAnEarlierRunsWord(t *testing.T) { // bug 2235
-	term := startChainWith(t, withShortOrders)
+	term := startChainWith(t, withLifetimeToOutwait)
 	shop := term.payroll(2)
 	me := term.user(1)
 	term.fail("sed -i '/^row-2/s/1.00$/7.00/' rows.csv; kestrel payout rows.csv --force --wait", "row 3: Kestrel rejected it")
 	term.run("kestrel transfer " + me + " 7 --key treasury.key; kestrel withdraw 7 --reference row-2 --anew --to " + shop)
-	term.awaitBlocks(61)
-	term.exits(3, "kestrel payout rows.csv --replicas "+term.forgetful(60))
+	term.awaitBlocks(lifetimeToOutwait + 1)
+	term.exits(3, "kestrel payout rows.csv --replicas "+term.forgetful(lifetimeToOutwait))
 	term.run("tail -1 rows.results.csv", ",7.00,forgotten,", "may have been paid")
 	term.exits(1, "grep 'new reference' rows.results.csv")
 }

@@ -157,7 +157,7 @@ func (term *terminal) storeAsBefore(dir, reference string, move chain.Move, send
 }
 
 func TestOrdersOfEarlierReleasesAreHonoured(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 200 })
+	term := startChainWith(t, withLifetimeToOutwait)
 	shop := term.run("kestrel key new shop.key")
 	to := chain.KeyOf(term.secret("shop.key"))
 	pay := func(dollars int) string { return fmt.Sprintf("kestrel pay %s %d", shop, dollars) }
@@ -182,7 +182,7 @@ func TestOrdersOfEarlierReleasesAreHonoured(t *testing.T) {
 	term.repeat(pay(16), "may have been made")
 	term.holds(shop, 31)
 
-	term.awaitBlocks(101)
+	term.awaitBlocks(lifetimeToOutwait/2 + 1)
 	term.run(pay(64), expired+", which has expired unsaved", "Saved in block")
 	term.repeat(pay(64))
 	term.another(pay(1))
