@@ -93,6 +93,14 @@ func (a agenda) withEpochHeaders(heard map[uint64]parts.EpochHeader) agenda {
 	return a
 }
 
+// expectEpochHeader notes the epoch header that the oldest pending epoch will have, which the next head's hash must bear out.
+// A block often confirms that epoch and its own, and its head has only the second's. No replay goes on until the gap is filled.
+func (f *follower) expectEpochHeader() {
+	if a := f.agenda; len(a.Pending) > 0 && len(a.epochHeaders) > 0 {
+		f.epochHeaders[a.Confirmed+1] = parts.EpochHeader{Start: a.Latest.End, Inbox: a.Pending[0].Inbox, Before: a.epochHeaders[0].ID().Hash}
+	}
+}
+
 // keepEpochHeaders remembers the epoch headers back to the base, and fetches any that the heads have passed over.
 func (f *follower) keepEpochHeaders() {
 	a, oldest := f.agenda, f.evidence.oldestNeeded(f.base.epoch)

@@ -4,7 +4,8 @@ import "github.com/kestrel-bridge/kestrel/chain"
 
 // A validator that is slower than the chain falls a window behind, and is passed over. It then gives up its replay and jumps to
 // the newest record, from where one vote would have users wait for it all over again. The ledger cannot tell that from a
-// return after an outage, but the validator can. So after such a jump it gives no vote on a confirmed epoch until it keeps up.
+// return after an outage, but the validator can. So after such a jump it gives no vote on a confirmed epoch until it keeps up,
+// except on the newest.
 //
 // That takes no veto from a seat that has one, since its votes on pending epochs go on.
 
@@ -13,7 +14,9 @@ const mostProbationWindows = 32
 
 // probation says whether the validator keeps up with the chain. The zero value is that of one that has never fallen behind.
 type probation struct {
-	heardSince uint64 // It has heard of the blocks from this height on, with no long gap.
+	heardSince uint64 // It has heard of the blocks from this height on, and got its downloads, with no long gap.
+	arrived    uint64 // So many parts had arrived,
+	fedAt      uint64 // and this is the last height at which that rose, or none was wanted.
 	executed   uint64 // This is the newest epoch that it has executed, or has jumped to.
 	windows    uint64 // The length of a period. It is 0 until the first.
 
@@ -30,6 +33,15 @@ func (p *probation) reach(epoch uint64) { p.executed = max(p.executed, epoch) }
 // hear follows a head. A validator that has been cut off or paused has an excuse for being behind.
 func (p *probation) hear(c *chain.Constants, last, height uint64) {
 	if c == nil || height > last+c.VoteTicks {
+		p.heardSince = height
+	}
+}
+
+// download follows a new block. A validator that gets none of the parts that it wants is cut off too, though it hears the heads.
+func (p *probation) download(c *chain.Constants, height, arrived uint64, wanting bool) {
+	if !wanting || arrived != p.arrived {
+		p.arrived, p.fedAt = arrived, height
+	} else if c != nil && height > p.fedAt+c.Window/3 {
 		p.heardSince = height
 	}
 }

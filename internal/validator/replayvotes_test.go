@@ -33,14 +33,28 @@ func TestAReplayHashesMoreEndsOnlyIfAVoteCouldBringItsSeatBack(t *testing.T) {
 	}
 }
 
-// The newest confirmed epoch is the recorded one, so there is nothing to execute. A second lie would need no window.
-func TestAValidatorWithAnAlarmCanBeAwaitedAgainOnAQuietChain(t *testing.T) {
-	const epoch = 7
-	bug, fetched := known.Bug(t, 5008), newState(new(machine.State))
-	var f follower
+// onAQuietChain has fetched the state after the newest confirmed epoch, which is the recorded one. So there is nothing to execute.
+func onAQuietChain(epoch uint64) *follower {
+	f, fetched := new(follower), newState(new(machine.State))
 	f.states = map[uint64]*state{epoch: fetched}
 	f.agenda = agenda{recorded: epoch, state: fetched.Root(), open: chain.Inbox{Epoch: epoch + 1}, epochHeaders: make([]parts.EpochHeader, 1)}
 	f.agenda.Confirmed = epoch
+	return f
+}
+
+// Bug 5451. Nothing could end its probation before the next epoch, which may be a lie.
+func TestAValidatorOnProbationVotesForTheNewestConfirmedState(t *testing.T) {
+	const epoch = 7
+	f := onAQuietChain(epoch)
+	if f.probation.until = 1000; f.voteOnConfirmed().First != epoch {
+		t.Error("it gives no vote")
+	}
+}
+
+// A second lie would need no window.
+func TestAValidatorWithAnAlarmCanBeAwaitedAgainOnAQuietChain(t *testing.T) {
+	const epoch = 7
+	bug, f := known.Bug(t, 5008), onAQuietChain(epoch)
 	if f.voteOnConfirmed().First != epoch {
 		t.Fatal("it gives no vote even with no alarm")
 	}

@@ -3,6 +3,7 @@ package validator_test
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,6 +137,40 @@ func TestAValidatorThatCannotKeepUpIsPassedOverOnceAndIsAwaitedWhenItCan(t *test
 		for blocks := uint64(0); !w.awaited(); blocks++ {
 			if block(); blocks == window {
 				w.Fatal("it keeps up, and is not awaited")
+			}
+		}
+	}, voting)
+}
+
+// Bug 5450. It hears every block meanwhile, and has skipped to a record, but has not shown that it is slow.
+func TestAValidatorThatCouldDownloadNothingIsAwaitedAgainThoughItStaysBehind(t *testing.T) {
+	play(t, func(w *world) {
+		var stalled atomic.Bool
+		w.intercept(func(s sparring.Step) {
+			want, ok := s.Message.(seatwire.Want)
+			for ok && s.Seat == w.key(0) && (stalled.Load() || want.Kind == parts.OfInbox && w.progress().open < want.Epoch+4) {
+				select {
+				case <-time.After(w.timing.Block / 4):
+				case <-w.over:
+					return
+				}
+			}
+		})
+		ends, window := map[uint64]chain.StateRoot{}, w.genesis.Constants.Window
+		w.startAfresh()
+		time.Sleep(w.timing.Block)
+		stalled.Store(true)
+		w.passOver(func() { w.votingBlock(ends) })
+		for w.progress().recorded == 0 {
+			w.votingBlock(ends)
+		}
+		for range window + 2 {
+			w.votingBlock(ends)
+		}
+		stalled.Store(false)
+		for blocks := uint64(0); !w.awaited(); blocks++ {
+			if w.votingBlock(ends); blocks == window*2/3 {
+				w.Fatalf("it is not awaited at %+v", w.progress())
 			}
 		}
 	}, voting)

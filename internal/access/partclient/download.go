@@ -188,6 +188,13 @@ func (d *Downloader) Backlog(last uint64) (wanted int, lacked bool) {
 	return wanted, lacked
 }
 
+// Progress counts the parts that have ever arrived, and reports whether any more are wanted.
+func (d *Downloader) Progress() (arrived uint64, wanting bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.schedule.arrived, len(d.schedule.wants) > 0
+}
+
 func (d *Downloader) start(ctx context.Context, ids []parts.ID, to chan<- arrival) {
 	defer d.dispatch()
 	d.mu.Lock()

@@ -187,6 +187,20 @@ func TestAStateGoesBeforeAnInbox(t *testing.T) {
 	})
 }
 
+// Bug 5452. No earlier epoch can be replayed without it.
+func TestAnEpochHeaderGoesBeforeOlderInboxes(t *testing.T) {
+	among(t, "A", func(ctx context.Context, t *testing.T, d *partclient.Downloader, _ []*fake) {
+		go func() { _ = d.Inbox(ctx, inbox, 0, func([]chain.Hash) error { return nil }) }() // the test's end cuts it short
+		synctest.Wait()
+		header := parts.ID{Kind: parts.OfEpochHeader, Epoch: inbox.Epoch + 1}
+		go func() { _, _ = d.Part(ctx, header) }()
+		time.Sleep(2*roundTrip + roundTrip/2)
+		if d.Lacking(header) == 0 {
+			t.Error("it has not been asked for")
+		}
+	})
+}
+
 func TestAReplicaThatLacksOrFailsIsAskedAgainButNotWithoutPause(t *testing.T) {
 	for _, kinds := range []string{"N", "G", "L"} {
 		among(t, kinds, func(ctx context.Context, t *testing.T, d *partclient.Downloader, fakes []*fake) {

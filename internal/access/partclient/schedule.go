@@ -67,15 +67,23 @@ const (
 	supplied
 )
 
-// add wants some parts. States come before inboxes, since their epoch is 0, and
-// older inboxes before newer. That is the order in which they can be used.
+// turn puts inboxes after all else, and older ones before newer. That is the order in which they can be used:
+// none can be executed without the state, and the epoch headers of all that were confirmed after it.
+func (w *want) turn() uint64 {
+	if w.id.Kind != parts.OfInbox {
+		return 0
+	}
+	return w.id.Epoch
+}
+
+// add wants some parts.
 func (s *schedule) add(ids []parts.ID) []*want {
 	added := make([]*want, len(ids))
 	for i, id := range ids {
 		added[i] = &want{id: id, at: make([]dealings, len(s.sources))}
 	}
 	s.wants = append(s.wants, added...)
-	slices.SortStableFunc(s.wants, func(a, b *want) int { return cmp.Compare(a.id.Epoch, b.id.Epoch) })
+	slices.SortStableFunc(s.wants, func(a, b *want) int { return cmp.Compare(a.turn(), b.turn()) })
 	return added
 }
 
