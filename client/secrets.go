@@ -26,10 +26,21 @@ func CheckTag(signer crypto.Signer, tag chain.Tag) error {
 // ErrSecretInMove stops a move that has the key that would sign it as an id, or in its data. Every move is public.
 var ErrSecretInMove = errors.New("the move has your secret key in place of an id, or in its data, and anyone who read it could take your money")
 
-// HoldsSecret reports whether a text has the digits of the signer's key in it. A hardware module's key cannot be compared.
+// HoldsSecret reports whether a text has half of the digits of the signer's key in a row. What is missing from a key
+// that is cut short or mistyped can be guessed. A hardware module's key cannot be compared.
 func HoldsSecret(signer crypto.Signer, text string) bool {
+	const half = ed25519.SeedSize // A byte takes two digits.
 	secret, ok := signer.(ed25519.PrivateKey)
-	return ok && len(text) >= 2*ed25519.SeedSize && strings.Contains(strings.ToLower(text), hex.EncodeToString(secret.Seed()))
+	if !ok || len(text) < half {
+		return false
+	}
+	text = strings.ToLower(text)
+	for digits := hex.EncodeToString(secret.Seed()); len(digits) >= half; digits = digits[1:] {
+		if strings.Contains(text, digits[:half]) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSecrecy fails if any field of a move would publish the signer's key.

@@ -35,3 +35,16 @@ func TestNoMoveIsSignedThatHoldsItsSecretKey(t *testing.T) { // bug 5033
 		t.Error(err)
 	}
 }
+
+func TestNoTagIsSignedThatHoldsHalfOfItsSecretKey(t *testing.T) { // bug 5482
+	seed := []byte("thirty-two bytes that are secret")
+	secret, digits := ed25519.NewKeyFromSeed(seed), hex.EncodeToString(seed)
+	for _, tag := range []string{digits[:63], strings.ToUpper(digits[1:]), digits[:31] + "x" + digits[32:], "id-" + digits[32:]} {
+		if err := client.CheckTag(secret, chain.Tag(tag)); !errors.Is(err, client.ErrSecretTag) {
+			t.Errorf("%s: %v", tag, err)
+		}
+	}
+	if err := client.CheckTag(secret, chain.Tag(strings.Repeat("0123456789abcdef", 4))); err != nil {
+		t.Error(err)
+	}
+}

@@ -11,7 +11,7 @@ The fix had to serve programs that pass the ledger's `message` to a watcher and 
 |---|---|---|
 | The message has its block's cursor, and the watcher asks `History`. | One question serves a whole block, and is answered after pruning. | A cursor needs its era. `Move` and each held call would read the replica's record of runs, which takes the ledger's lock, and fails while an upgraded replica is still listing its outages. |
 | The watcher keeps each message's id. | It needs no question. | It would be a new stored format, and a watcher that starts from a state has none of the older ids. |
-| The message has its move's id, and the watcher asks `Move`. | The replica has the id at hand. Old programs gain it unchanged. | It is one question for each verdict, through the four that a watcher may have under way. At 100 ms from the ledger that is 40 verdicts a second, by arithmetic. An old watcher ignores the id. |
+| The message has its move's id, and the watcher asks `Move`. | The replica has the id at hand. Old programs gain it unchanged. | It is one question for each verdict, through the four that a watcher may have under way. At 100 ms from the ledger that is 40 verdicts a second, by arithmetic. An old watcher ignores the id, but refuses it in JSON (bug 5481). |
 | The client looks the move up again after the answer. | It works with any watcher, and trusts none to tell of a restore. | It does nothing for curl, or for Go's `Watcher`, which has no ledger. |
 
 We took the last two. Whoever has a ledger at hand asks it, and gives the watcher the bare place, so the question is asked once and the busy callers add nothing to a watcher's queue.

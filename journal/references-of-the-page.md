@@ -8,7 +8,7 @@ The page drew a random reference for each payment. So a retry in another browser
 | Derive the reference from the move, as the command does. | Every unnamed payment that the ledger remembers, with one query for each. The ledger itself joins two tries that race. | A payment with a name of its own, or an older page's. |
 | Both, which was built. | All of those. | See below. |
 
-Nothing was timed.
+Nothing was timed. Bugs 5483 and 5484 lay at its edges.
 
 A derived reference alone would have lost a payment. If the user means two equal payments, and the first is still being sent, both would get one reference, and both would be shown as done. So a reference that one of this browser's entries holds is not used again, and the second payment gets a random one. So does the one after 40 equal payments, since each takes a round trip.
 

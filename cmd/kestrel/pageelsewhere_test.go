@@ -82,6 +82,51 @@ func TestTheWalletMakesTwoEqualPaymentsThatAreBothMeant(t *testing.T) {
 	term.run("kestrel balance "+shop, "Ledger   $15.00")
 }
 
+func TestTheWalletSignsWithoutARoundTripForEachEqualPayment(t *testing.T) { // bug 5483
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	term.run("after=; for i in 1 2 3 4 5; do after=\"--after $(kestrel pay " + shop + " 7 $after --json | jq -r .id)\"; done")
+	b.loadTreasury(term)
+	b.fill("pay", "7", shop)
+	b.see("from another browser or program")
+	// The link is now so slow that five calls in a row would take longer than the page waits.
+	b.holds(`(window.fetch = (real => async (url, init) => {
+		if (url.endsWith('/Lookup')) await new Promise(resolve => setTimeout(resolve, 3100));
+		return real(url, init);
+	})(window.fetch), true)`)
+	b.press("[name=anyway]")
+	b.sign("Pay $7.00")
+	b.see(`(Payment of \$7\.00\s+done[^]*){6}`)
+	term.run("kestrel balance "+shop, "Ledger   $43.00")
+}
+
+func TestTheWalletTakesNoLaterPaymentForOneThatExpiredLongAgo(t *testing.T) { // bug 5484
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	b.loadTreasury(term)
+	b.cutOff("Submit")
+	b.fill("pay", "300", shop)
+	b.sign("Pay $300.00")
+	b.see("sending")
+	// Its entry becomes that of a payment whose tries began before the ledger's memory, and have all expired.
+	b.holds(`(indexedDB.open('kestrel-wallet').onsuccess = e => {
+		const moves = e.target.result.transaction('moves', 'readwrite').objectStore('moves');
+		moves.getAll().onsuccess = ({ target: { result: [entry] } }) =>
+			moves.put({ ...entry, state: 'expired', order: { ...entry.order, expiry: 1n, conditions: { retrySpan: 1n << 40n } } });
+	}, true)`)
+	b.see("not made")
+	b.visit(term.chain.Watchers[0].URL() + "/wallet")
+	b.see("not made")
+	b.fill("pay", "300", shop)
+	b.sign("Pay $300.00")
+	b.see(`Payment of \$300\.00\s+done`)
+	b.visit(term.chain.Watchers[0].URL() + "/wallet") // The page then holds each entry against the ledger.
+	b.see(`Payment of \$300\.00\s+done`, "not made")
+	b.pressEnabled("[data-resend]")
+	b.see("too old to tell")
+	term.run("kestrel balance "+shop, "Ledger   $301.00")
+}
+
 func TestTheWalletAsksAboutANamedPaymentThatManyEventsHaveFollowed(t *testing.T) {
 	bug := known.Bug(t, 5383)
 	term, b := openWallet(t)

@@ -2,8 +2,10 @@ package watcher
 
 import (
 	"context"
+	"errors"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
 )
 
 // The kernel does not know that two accounts have one key. So what a call pays to a purse of its own caller is an
@@ -62,13 +64,16 @@ func (w watcher) markOwnCalls(ctx context.Context, key string, feed *api.FeedRes
 func (w watcher) sentFrom(ctx context.Context, key string, height uint64) (sentMessages, error) {
 	sent := sentMessages{first: height, ids: map[messagePlace]string{}}
 	cursor, err := askAside(ctx, func(ctx context.Context) (string, error) { return w.feeds.CursorAt(ctx, "", height-1) })
-	if err != nil {
+	// The block before the oldest that is kept has no cursor. The search then begins at the floor, with none.
+	if err != nil && !errors.Is(err, client.ErrPruned) {
 		return sent, errBusy()
 	}
 	for sent.last < height {
 		page, err := w.fetchFeed(ctx, &api.FeedRequest{Key: key, Cursor: cursor})
 		if err != nil {
 			return sent, err
+		} else if cursor == "" && page.Floor > height { // It has been pruned since, which the caller's next question will show.
+			return sent, errBusy()
 		}
 		for _, e := range page.Events {
 			if m := e.GetMove(); m.GetMessage() != nil && m.Sender == key {

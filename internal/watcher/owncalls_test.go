@@ -2,12 +2,15 @@ package watcher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -19,17 +22,21 @@ const calledBlocks = 30
 type calling struct {
 	servedWorld
 	perBlock uint64
+	floor    uint64
 }
 
-func (calling) History(_ context.Context, r *api.HistoryRequest) (*api.HistoryResponse, error) {
+func (c calling) History(_ context.Context, r *api.HistoryRequest) (*api.HistoryResponse, error) {
+	if r.At > 0 && r.At < c.floor {
+		return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+	}
 	return &api.HistoryResponse{Height: calledBlocks, Cursor: fmt.Sprint(r.At)}, nil
 }
 
 func (c calling) Feed(_ context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
-	page := &api.FeedResponse{Height: calledBlocks, Cursor: fmt.Sprint(calledBlocks)}
+	page := &api.FeedResponse{Height: calledBlocks, Cursor: fmt.Sprint(calledBlocks), Floor: c.floor}
 	for n := range calledBlocks * c.perBlock {
 		at := api.Position{Height: 1 + n/c.perBlock, Index: n % c.perBlock}
-		if at.Compare(api.PositionOf(r.Cursor)) <= 0 {
+		if at.Height < c.floor || at.Compare(api.PositionOf(r.Cursor)) <= 0 {
 			continue
 		}
 		if len(page.Events) == feedEvents {
@@ -54,7 +61,7 @@ func TestEveryOwnCallIsMarkedHoweverBusyItsKeyIs(t *testing.T) { // bug 5027
 		for _, newestFirst := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t)
-				ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: calling{servedWorld{world: w}, perBlock}}))
+				ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: calling{servedWorld{world: w}, perBlock, 1}}))
 				w.must(err)
 				defer time.Sleep(time.Minute) // The probes end by themselves.
 				var left []*api.Event
@@ -83,5 +90,26 @@ func TestEveryOwnCallIsMarkedHoweverBusyItsKeyIs(t *testing.T) { // bug 5027
 				}
 			})
 		}
+	}
+}
+
+func TestAnOwnCallInTheOldestKeptBlockIsMarked(t *testing.T) { // bug 5485
+	const height = 10
+	for _, floor := range []uint64{height, height + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: calling{servedWorld{world: w}, 1, floor}}))
+			w.must(err)
+			defer time.Sleep(time.Minute) // The probes end by themselves.
+			call := &api.AppCall{Message: &api.MessageID{Epoch: 1, Number: height}}
+			page := &api.FeedResponse{Asset: new(api.Denomination), Events: []*api.Event{
+				{Kind: api.EventKind_EVENT_KIND_ADJUSTMENT, At: &api.Moment{Height: height}, AppCall: call},
+			}}
+			err = watcher{process: &process{genesis: w.genesis}, feeds: ledger}.markOwnCalls(t.Context(), "key", page)
+			// A block that has been pruned meanwhile must not pass for one without the call.
+			if kept := floor == height; kept != (err == nil) || kept && call.OwnCall == "" {
+				t.Errorf("with the floor at %d, the call is marked %q: %v", floor, call.OwnCall, err)
+			}
+		})
 	}
 }

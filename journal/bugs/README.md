@@ -855,6 +855,12 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5463](bug-5463-the-advised-tip-was-for-one-unit.md): the advised tip was for one unit.
 - [5464](bug-5464-a-payout-bid-for-its-first-row.md): a payout bid only for what its first row needed.
 - [5465](bug-5465-the-first-transfer-was-told-too-little.md): the first transfer was told too little.
+- [5480](bug-5480-a-pruned-move-was-called-lost.md): TypeScript called a pruned move lost in a restore.
+- [5481](bug-5481-an-old-watcher-refuses-the-message.md): a watcher of `727021fe` refuses an upgraded ledger's message in JSON.
+- [5482](bug-5482-most-of-a-key-was-published.md): the commands published a key that lacked a digit.
+- [5483](bug-5483-a-slow-link-left-no-time-to-sign.md): over a slow link, the page could not repeat a payment.
+- [5484](bug-5484-a-later-payment-passed-for-an-old-one.md): the page took a later payment for one that had expired long before.
+- [5485](bug-5485-a-feed-failed-at-the-floor.md): a watcher's feed failed if an application had paid in the oldest kept block.
 - [5490](bug-5490-one-key-is-the-whole-council.md): a chain for real money begins with one key as its whole council (open).
 - [5491 and 5492](bug-5491-an-unwitnessed-rekey-is-lost-with-no-wait.md): the witnesses can vouch for images that have lost a rekey (open).
 - [5493](bug-5493-a-resent-call-pays-a-stranger.md): after a restore, a call that names an account by its index pays a stranger (open).

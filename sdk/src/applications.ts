@@ -93,6 +93,7 @@ export class Applications {
   /** Makes a call once for each reference, and waits for what it did. A call that was rejected does not throw: look at the verdict. */
   async call(signer: Signer, reference: string, call: PlannedCall, options: SendOptions = {}): Promise<Saved & Outcome> {
     if (this.watchers.length === 0) throw new NoVerdict(NO_WATCHER);
+    checkNoSecret(signer, call);
     // A dry run of a call that has been made is of a second call, which may cost anything.
     const made = await this.client.findPayment(signer.address, reference, { signal: options.signal });
     const move = made ? withDefaults(call, USUAL_ALLOWANCE) : await this.estimate(signer.address, call, { signal: options.signal });

@@ -44,24 +44,33 @@ export function explainUndone(error: unknown): unknown {
 
 /**
  * Asks watchers about a message's place. A restore can give that to another move, so the ledger is asked afterwards
- * whether the message's own still has it, and this throws Restored if not. client/message.go is the original.
+ * whether the message's own still has it, and this throws Restored if not, or Pruned if the ledger cannot tell. client/message.go is the original.
  */
 export async function askAbout<T>(
-  ledger: Pick<Client['ledger'], 'move'>,
+  ledger: Pick<Client['ledger'], 'move' | 'epoch' | 'status'>,
   message: MessageID,
   ask: (place: MessageID) => Promise<T>,
   options: CallOptions,
 ): Promise<T> {
   const [answer] = await Promise.allSettled([ask({ ...message, move: '' })]);
   if (message.move) {
-    const found = await ledger.move({ id: message.move }, options).catch((error) => {
-      if (!(error instanceof Pruned) || error.unheard) throw error; // A ledger that prunes cannot say that it lacks a move.
+    const found = await ledger.move({ id: message.move }, options).catch(async (error) => {
+      // A ledger that prunes cannot say that it lacks a move. But it does lack one whose place lies in the blocks that it keeps.
+      if (!(error instanceof Pruned) || error.unheard || !(await isKept(ledger, message.epoch, options))) throw error;
     });
     const now = found?.move?.message;
     if (now?.epoch !== message.epoch || now.number !== (message.number ?? 0)) throw new Restored();
   }
   if (answer.status === 'rejected') throw answer.reason;
   return answer.value;
+}
+
+/** Says whether the ledger keeps every block of an epoch, as it does while that is open. It throws Pruned if it keeps none. */
+async function isKept(ledger: Pick<Client['ledger'], 'epoch' | 'status'>, number: bigint, options: CallOptions): Promise<boolean> {
+  const { epoch } = await ledger.epoch({ number }, options);
+  if (!epoch?.closed) return true;
+  const { height, referenceBlocks } = await ledger.status({}, options);
+  return epoch.opened + referenceBlocks > height;
 }
 
 /** Says whether the ledger has lost a block. A replica answers History only once it has every block that was committed before. */

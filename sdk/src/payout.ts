@@ -12,6 +12,7 @@ import { hasSmallOrder, type Signer } from './key.js';
 import { Order, parseTag, type Move, type Signed } from './move.js';
 import { findPayments, isPlainName, referencesOf } from './names.js';
 import { decide } from './once.js';
+import { checkNoSecret } from './secrets.js';
 
 /** They fill a default chain's block. */
 const MOST_BATCHES = 96;
@@ -62,14 +63,14 @@ export interface PayoutOptions extends CallOptions {
 }
 
 /** Gives what each row asks for, and the references of its name. It throws at the first row that no ledger would take. */
-function draft(chain: string, sender: string, rows: PayoutRow[]): { order: Order; references: string[] }[] {
+function draft(chain: string, sender: string, rows: PayoutRow[], signer?: Signer): { order: Order; references: string[] }[] {
   const seen = new Set<string>();
   return rows.map((row, i) => {
     try {
       const { reference, kind = 'withdraw', to, amount, asset, units, tag, maxAccountFee, since } = row as PayoutRow & { kind?: string };
       checkKeys('a row', row, ['reference', 'kind', 'to', 'amount', 'asset', 'units', 'tag', 'maxAccountFee', 'since', 'cursor']);
       if (kind !== 'withdraw') throw new Error('a payout makes only withdrawals');
-      if (tag) parseTag(tag, sender);
+      if (tag) checkNoSecret(signer ?? sender, { tag: parseTag(tag) });
       checkBigints({ since });
       if (asset !== rows[0]!.asset) throw new Error('it is of another asset than the first row; pay each asset in a call of its own');
       if (typeof unitsOf(row) !== 'bigint' || unitsOf(row) <= 0n)
@@ -178,7 +179,7 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   checkBigints({ maxTip: options.maxTip });
   const status = await client.ledger.status({}, options);
   const constants = status.constants!;
-  const drafts = draft(status.chain, signer.address, rows);
+  const drafts = draft(status.chain, signer.address, rows, signer);
   if (rows.length === 0) return [];
   const found = await lookUp(client, status, rows, drafts, options);
   const { move } = drafts[0]!.order;

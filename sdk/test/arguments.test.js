@@ -72,6 +72,22 @@ test("signs no tag that is the sender's secret key, whoever holds that (bug 3014
   await tagged(Key.generate().export().trim()).sign(key, 0n);
 });
 
+test("signs nothing that has half of the signer's key anywhere in it (bug 5482)", async () => {
+  const secret = key.export().trim();
+  const mistyped = `${secret.slice(0, 31)}x${secret.slice(32)}`;
+  for (const tag of [secret.slice(0, 63), secret.slice(1).toUpperCase(), mistyped]) {
+    await assert.rejects(new Order({ ...order, move: { ...move, tag } }).sign(key, 0n), /your secret key/);
+    await assert.rejects(payout(clientOf({}), key, [{ reference: 'a', ...move, tag }]), /rows\[0\].*your secret key/);
+  }
+  const call = { kind: 'call', app: '11'.repeat(32), allowance: 500n, data: `0100000000000000${secret}` };
+  await assert.rejects(new Order({ ...order, move: call }).sign(key, 0n), /your secret key/);
+  const Try = () => assert.fail('a watcher was sent the key');
+  await assert.rejects(
+    clientOf({ Try }, { watchers: ['127.0.0.1:2'] }).apps.call(key, 'a', { ...call, allowance: undefined }, patience()),
+    /your secret key/,
+  );
+});
+
 test("sends no id or data that is the sender's secret key (bug 5033)", async () => {
   const [secret, other, asked] = [key.export().trim(), '11'.repeat(32), []];
   const fetch = (url, init) => (asked.push(Buffer.from(init.body).toString()), nodes({ Assets: () => ({}) })(url, init));

@@ -42,6 +42,17 @@ for (const [name, ask] of Object.entries(questions)) {
   test(`the ${name} of a move that stands is given`, () => ask(restoredUnder(() => ({ move: callAt(0) }))));
 }
 
+test('a move whose block may be pruned is not called lost (bug 5480)', async () => {
+  const verdictIf = (Epoch) => {
+    const Status = () => ({ chain, head: chain, constants, height: 5000n, referenceBlocks: 1000n });
+    const client = clientOf({ Status, Epoch, Move: () => failure('out_of_range', 400), Verdict: () => ({ accepted: true }) }, { watchers });
+    return questions.verdict(client);
+  };
+  const epoch = (opened, closed) => () => ({ height: 5000n, epoch: { opened, closed } });
+  for (const old of [() => failure('out_of_range', 400), epoch(3900n, 4100n)]) await assert.rejects(verdictIf(old), { name: 'Pruned' });
+  for (const kept of [epoch(4100n, 4200n), epoch(3900n, 0n)]) await assert.rejects(verdictIf(kept), { name: 'Restored' });
+});
+
 test('the wait for a lost call ends though no other takes its place', () =>
   assert.rejects(questions.outcome(restoredUnder(fates.lost, () => failure('unavailable', 503))), { name: 'Restored' }));
 

@@ -23,7 +23,7 @@ export class Audit {
     if (doubtful.length === 0) return;
     const before = await this.#oldestRemembered();
     for (const entry of doubtful) {
-      const news = dateOf(entry) > before ? await this.#lookUp(entry, height) : undefined;
+      const news = dateOf(entry) > before ? await this.#lookUp(entry, height, entries) : undefined;
       if (news) await this.store.revise(entry, news);
       else if (news !== null) this.#standing.add(outcomeOf(entry));
     }
@@ -44,8 +44,10 @@ export class Audit {
   }
 
   /** Gives null if no replica within reach can tell. */
-  async #lookUp(entry: Entry, height: bigint): Promise<Partial<Entry> | undefined | null> {
+  async #lookUp(entry: Entry, height: bigint, entries: Entry[]): Promise<Partial<Entry> | undefined | null> {
     const saved = await findSaved(this.client, entry).catch(unlessPruned);
+    // An equal payment may have been given the reference of one that expired long before it.
+    if (saved && entry.state === 'expired' && entries.some((e) => e !== entry && idOf(e) === saved.id)) return undefined;
     if (saved) return saved.height === entry.height && saved.id === idOf(entry) ? undefined : saved;
     if (saved === null) return null;
     if (entry.state === 'expired' && height >= entry.order.expiry) return undefined;

@@ -10,7 +10,7 @@ import type { Move as SavedMove } from '../src/schema.js';
 import { REMEMBERED_MS } from './repeats.js';
 import { idOf, intentOf, type Entry, type PageMove } from './store.js';
 
-/** Each equal payment takes one query. Beyond so many, the next one gets a random reference. */
+/** Each equal payment takes one query, the first time. Beyond so many, the next one gets a random reference. */
 const MOST_FOLLOWED = 40;
 /** A payment that was given a name of its own is looked for among so many of the account's newest events, for so long. */
 const [FEED_EVENTS, FEED_MS] = [100, 3000];
@@ -33,6 +33,8 @@ export const madeElsewhere = (saved: SavedMove[], entries: Entry[]) =>
 export class Elsewhere {
   #known = { about: '', at: 0, saved: [] as SavedMove[] };
   #pending = false;
+  /** The references that have been followed for one move. They are asked about together, or a slow link would leave no time to sign. */
+  #followed = { intent: '', references: new Set<string>() };
 
   constructor(
     private readonly client: Client,
@@ -61,10 +63,20 @@ export class Elsewhere {
   }
 
   async #follow(intent: string, signal?: AbortSignal): Promise<Equals> {
-    const saved: SavedMove[] = [];
+    if (this.#followed.intent !== intent) this.#followed = { intent, references: new Set() };
+    const [{ references }, answers, saved] = [this.#followed, new Map<string, SavedMove | undefined>(), [] as SavedMove[]];
     while (saved.length < MOST_FOLLOWED) {
       const next = hashReference(this.me, `\0unnamed ${intent} after ${saved.at(-1)?.id ?? '0'.repeat(64)}`);
-      const [move] = (await this.client.ledger.lookup({ sender: this.me, references: [next] }, { signal })).moves;
+      if (!answers.has(next)) {
+        const asked = [...references.add(next)].filter((reference) => !answers.has(reference));
+        const { moves } = await this.client.ledger.lookup({ sender: this.me, references: asked }, { signal });
+        for (const reference of asked)
+          answers.set(
+            reference,
+            moves.find((m) => m.reference === reference),
+          );
+      }
+      const move = answers.get(next);
       if (!move) return { saved, next };
       saved.push(move);
     }

@@ -1,6 +1,7 @@
 // Telling a secret key from an id before it leaves the browser. Both are 64 hexadecimal digits. The explorer uses this file too.
 
 import { Key } from '../src/key.js';
+import { holdsPiece } from '../src/secrets.js';
 
 export { storedSecret } from './store.js';
 
@@ -14,11 +15,8 @@ const bare = (text: string) =>
     .toLowerCase()
     .replace(/[^0-9a-z]/g, '');
 
-/** Says whether a text has a piece of a key in it. What is missing from a key that is cut short or mistyped can be guessed. */
-export function reveals(text: string, secret: string): boolean {
-  const [typed, digits] = [bare(text), bare(secret)];
-  return [...digits.slice(PIECE - 1)].some((_, at) => typed.includes(digits.slice(at, at + PIECE)));
-}
+/** Says whether a text has a piece of a key in it. */
+export const reveals = (text: string, secret: string) => holdsPiece(bare(text), bare(secret), PIECE);
 
 /** Says whether a text could be half of some key, or more. */
 export const mayBeKey = (text: string) => /[0-9a-f]{32}/.test(bare(text));

@@ -99,3 +99,9 @@ func TestWatchersFollowAReissueOfTheCertificates(t *testing.T) {
 func TestALeaderThatCannotReachTheWitnessesHandsOver(t *testing.T) {
 	play(t, known.Bug(t, 5341), "operator/leader-cut-off-from-witnesses.sh")
 }
+
+func TestAWatcherOfTheLastReleaseTakesAnUpgradedLedgersMessage(t *testing.T) {
+	needs.Time(t)
+	t.Setenv("OLD", needs.Release(t, needs.LastRelease))
+	play(t, known.Bug(t, 5481), "seats/old-watcher-refuses-the-message.sh")
+}
