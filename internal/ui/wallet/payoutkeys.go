@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/signer"
 )
 
@@ -59,6 +60,19 @@ func (p *otherPayer) running() (bool, error) {
 	return !free, err
 }
 
+// mayHaveOrdered is false if no command with that reference has stored an order in this directory.
+func (p *otherPayer) mayHaveOrdered(reference string) bool {
+	return slices.ContainsFunc(client.Spellings(reference), func(spelling string) bool {
+		return !isAbsent(filepath.Join(p.OrdersDir, referencesDir, p.referenceDirName(spelling)))
+	})
+}
+
+// isAbsent is false for a path that cannot be examined.
+func isAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // heedOtherKeys stops each row that another key has paid, or may have: with the same reference, recipient, amount and tag.
 // A run calls it again once it has stored its own tries. So of two runs at once, at least one learns of the other.
 // That second look need only be at the rows that the other keys' records have.
@@ -68,6 +82,8 @@ func (w *Wallet) heedOtherKeys(ctx context.Context, status *api.StatusResponse, 
 	}
 	dir := filepath.Join(w.PayersDir, status.ChainID().String())
 	notes, _ := os.ReadDir(dir) // If that cannot be used, notePayer has said so.
+	// Once the ledger has been asked about every row of a key, each further note adds only what its own directory holds.
+	searched := map[chain.Key]bool{}
 	for _, note := range notes {
 		var key chain.Key
 		address, _, _ := strings.Cut(note.Name(), "-")
@@ -77,8 +93,12 @@ func (w *Wallet) heedOtherKeys(ctx context.Context, status *api.StatusResponse, 
 		other := &otherPayer{Wallet: *w, notePath: filepath.Join(dir, note.Name())}
 		orders, err := os.ReadFile(other.notePath)
 		other.Signer, other.OrdersDir = signer.Command{Key: key}, string(orders)
+		onlyStored := onlyRecorded || searched[key]
+		if onlyStored && err == nil && isAbsent(other.OrdersDir) {
+			continue
+		}
 		if due := having(rows, rowUnsent); err == nil && len(due) > 0 {
-			err = other.stopWhatItPaid(ctx, status, due, onlyRecorded)
+			searched[key], err = true, other.stopWhatItPaid(ctx, status, due, onlyStored)
 		}
 		if err != nil {
 			return fmt.Errorf("asking whether another key has paid the rows: %w; if that key's payments are others, pass --ignore-key %s", err, key)
@@ -89,7 +109,7 @@ func (w *Wallet) heedOtherKeys(ctx context.Context, status *api.StatusResponse, 
 
 // stopWhatItPaid takes another wallet's rows. Its record cannot show that it has not paid one:
 // it may have done so by another command or on another machine, and the directory may since have become another key's.
-func (p *otherPayer) stopWhatItPaid(ctx context.Context, status *api.StatusResponse, rows []*RowResult, onlyRecorded bool) error {
+func (p *otherPayer) stopWhatItPaid(ctx context.Context, status *api.StatusResponse, rows []*RowResult, onlyStored bool) error {
 	own, rowOf := make([]*RowResult, len(rows)), make(map[*RowResult]*RowResult, len(rows))
 	for i, r := range rows {
 		own[i] = p.newRowResult(r.asRow())
@@ -98,8 +118,8 @@ func (p *otherPayer) stopWhatItPaid(ctx context.Context, status *api.StatusRespo
 	if _, err := p.readRecord(status.ChainID(), own); err != nil {
 		return err
 	}
-	if onlyRecorded {
-		own = slices.DeleteFunc(own, func(r *RowResult) bool { return len(r.stored.tries) == 0 })
+	if onlyStored {
+		own = slices.DeleteFunc(own, func(r *RowResult) bool { return len(r.stored.tries) == 0 && !p.mayHaveOrdered(r.Reference) })
 	}
 	// This comes before the ledger is asked, since that run may save its rows and end at any moment.
 	running, err := p.running()

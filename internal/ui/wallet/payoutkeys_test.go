@@ -4,8 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
@@ -45,16 +47,7 @@ func TestASecondKeyIsStoppedByAPaymentThatTheFirstKeysRecordLacks(t *testing.T) 
 			s.pays(s.run)
 		},
 		"a command with a reference made it, and the ledger has forgotten": func(s payoutScene, _ *payoutRun) {
-			w := s.run.wallet(s.ledger, soundLink)
-			w.Reference = "a"
-			status, err := w.Ledger.Status(s.Context())
-			noError(s.T, err)
-			order, err := w.Ledger.Prepare(s.Context(), w.Key(), chain.Withdraw{To: fakePayee, Amount: 100})
-			noError(s.T, err)
-			order.Reference = client.FirstReference(w.Key(), "a")
-			file, err := w.keep(&job{status: status}, order)
-			noError(s.T, err)
-			file.release()
+			s.orders(s.run, "a")
 			s.ledger.pass(2 * fakeMemory)
 		},
 	} {
@@ -72,6 +65,61 @@ func TestASecondKeyIsStoppedByAPaymentThatTheFirstKeysRecordLacks(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestTheLedgerIsAskedOnceAboutAKeyThatHasUsedManyDirectories(t *testing.T) { // bug 5520
+	playPayouts(t, func(s payoutScene) {
+		s.run.payers = filepath.Join(filepath.Dir(s.run.orders), "home")
+		job := func(name string) payoutRun {
+			run := s.run
+			run.orders, run.report, run.rows = run.orders+name, run.report+name, rowsNamed(name)
+			return run
+		}
+		lookups := func(name string) int32 {
+			var count atomic.Int32
+			_, err := job(name).byAnotherKey().play(s.Context(), s.ledger, func(call string, answer func()) bool {
+				if call == api.LedgerLookupProcedure {
+					count.Add(1)
+				}
+				return soundLink(call, answer)
+			})
+			noError(s.T, err)
+			return count.Load()
+		}
+		s.pays(job("first"))
+		few, kept := lookups("x"), []string{"c", "d", "e"}
+		for _, name := range kept {
+			s.pays(job(name))
+			s.orders(job(name), "ordered-"+name)
+			s.pays(job("gone-" + name))
+			noError(s.T, os.RemoveAll(job("gone-"+name).orders))
+		}
+		if many := lookups("y"); many != few {
+			t.Errorf("it makes %d lookups, and made %d while the other key had one directory", many, few)
+		}
+		s.stops(job("gone-c").elsewhere().byAnotherKey(), "has paid it")
+
+		// Each directory still guards what the ledger has forgotten.
+		s.ledger.pass(2 * fakeMemory)
+		for _, name := range kept {
+			s.stops(job(name).elsewhere().byAnotherKey(), "longer ago")
+			s.stops(job("ordered-"+name).byAnotherKey(), "longer ago")
+		}
+	})
+}
+
+// orders stores what a withdrawal with a reference would.
+func (s payoutScene) orders(run payoutRun, reference string) {
+	w := run.wallet(s.ledger, soundLink)
+	w.Reference = reference
+	status, err := w.Ledger.Status(s.Context())
+	noError(s.T, err)
+	order, err := w.Ledger.Prepare(s.Context(), w.Key(), chain.Withdraw{To: fakePayee, Amount: 100})
+	noError(s.T, err)
+	order.Reference = client.FirstReference(w.Key(), reference)
+	file, err := w.keep(&job{status: status}, order)
+	noError(s.T, err)
+	file.release()
 }
 
 func TestASecondKeyPaysWhatARestoreHasLost(t *testing.T) {

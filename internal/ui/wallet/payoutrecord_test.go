@@ -205,6 +205,34 @@ func TestAnIDOutsideItsColumnIsNotPassedOver(t *testing.T) { // bug 5441
 	})
 }
 
+func TestARecordThatFailsAfterTheRowsAreSentLeavesEveryIDInTheReport(t *testing.T) { // bug 3101
+	playPayouts(t, func(s payoutScene) {
+		earlier := s.pays(s.run)
+		s.run.rows = rowsNamed("a", "b", "c")
+		lock := filepath.Join(s.run.orders, payoutsLock)
+		ids, err := s.run.play(s.Context(), s.ledger, func(call string, answer func()) bool {
+			if call == api.LedgerSubmitBatchProcedure { // A link to itself cannot be opened, so the record takes nothing more.
+				if err := errors.Join(os.Remove(lock), os.Symlink(lock, lock)); err != nil {
+					t.Error(err)
+				}
+			}
+			return soundLink(call, answer)
+		})
+		if err == nil || !strings.Contains(err.Error(), "recording the results") || len(ids) != 3 {
+			s.Fatalf("it prints %d ids, and ends with %v", len(ids), err)
+		}
+		for _, id := range append(earlier, ids...) {
+			if !strings.Contains(s.report(), id) {
+				t.Errorf("the report lacks %s:\n%s", id, s.report())
+			}
+		}
+		noError(s.T, os.Remove(lock))
+		if s.pays(s.run); len(s.ledger.saved) != 3 {
+			t.Errorf("%d rows are paid", len(s.ledger.saved))
+		}
+	})
+}
+
 func TestAnyKeyFinishesAReportThatARunWasKilledIn(t *testing.T) { // bug 5022
 	playPayouts(t, func(s payoutScene) {
 		s.pays(s.run)
