@@ -796,6 +796,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5054](bug-5054-full-blocks-delayed-payouts.md): full blocks delayed every payout.
 - [5055](bug-5055-deposits-at-an-epochs-limit.md): a deposit passed an epoch's limit, or stopped all transfers there.
 - [5056](bug-5056-a-forged-vote-counted-as-a-reply.md): a forged vote on an offer counted as a reply.
+- [5065](bug-5065-a-host-waits-behind-its-own-calls.md): a host that overloads a port is neither answered nor refused (open).
 - [5070](bug-5070-safe-to-stop-asked-another-chain.md): `safe-to-stop` approved stopping a chain's only validator.
 - [5071](bug-5071-an-admission-took-a-key-away.md): both of a seat's validators dropped its playing key.
 - [5076](bug-5076-a-paused-leader-reported-a-restore.md): a leader that woke from a pause logged that old disks had been put back.
@@ -849,12 +850,17 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5444](bug-5444-a-windows-title-had-no-flag.md): a title with an accent, as Excel saves it, could not be acknowledged.
 - [5445](bug-5445-key-new-made-an-unreadable-key.md): `key new me.pub` made a key that no command read.
 - [5446](bug-5446-the-state-check-read-other-files.md): the check of a Go application's state read other files than the build.
+- [5450](bug-5450-stalled-downloads-began-a-probation.md): a validator whose downloads had stalled was put on probation, and robbed.
+- [5451](bug-5451-a-quiet-chain-ended-no-probation.md): on a quiet chain a probation never ended.
+- [5452 and 5453](bug-5452-a-gap-in-the-heads-stopped-a-replay.md): a gap in the heads stopped a returning validator's replay.
 - [5460](bug-5460-withdrawals-tipped-the-price-of-sales.md): ordinary withdrawals tipped the price of sales.
 - [5461](bug-5461-an-unpaid-call-raised-the-rate.md): a call that paid nothing raised everyone's rate without end.
 - [5462](bug-5462-a-call-at-the-rate-starved-between-two-bids.md): a call at the rate starved between higher and lower bids.
 - [5463](bug-5463-the-advised-tip-was-for-one-unit.md): the advised tip was for one unit.
 - [5464](bug-5464-a-payout-bid-for-its-first-row.md): a payout bid only for what its first row needed.
 - [5465](bug-5465-the-first-transfer-was-told-too-little.md): the first transfer was told too little.
+- [5466](bug-5466-slot-is-a-block-behind-when-the-inbox-reopens.md): `slot` is a block behind when the inbox reopens.
+- [5470](bug-5470-a-kept-blocks-receipt-was-refused.md): the receipt of a block that a restore had kept was refused.
 - [5480](bug-5480-a-pruned-move-was-called-lost.md): TypeScript called a pruned move lost in a restore.
 - [5481](bug-5481-an-old-watcher-refuses-the-message.md): a watcher of `727021fe` refuses an upgraded ledger's message in JSON.
 - [5482](bug-5482-most-of-a-key-was-published.md): the commands published a key that lacked a digit.
@@ -865,3 +871,5 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5491 and 5492](bug-5491-an-unwitnessed-rekey-is-lost-with-no-wait.md): the witnesses can vouch for images that have lost a rekey (open).
 - [5493](bug-5493-a-resent-call-pays-a-stranger.md): after a restore, a call that names an account by its index pays a stranger (open).
 - [5494](bug-5494-a-restore-loses-an-issuers-stop.md): a restore lets a stopped issuer mint again at once (open).
+- [5500](bug-5500-unbond-named-the-old-rule-for-a-hand-over.md): `unbond` named the old rule for a hand-over.
+- [5520](bug-5520-a-lookup-for-each-old-directory.md): a payout looked up all its rows once for each directory that another key had used.
