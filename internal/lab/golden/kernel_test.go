@@ -2,6 +2,7 @@ package golden
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"os"
@@ -77,7 +78,7 @@ func TestAChainOfTheLastReleaseMovesToTheKernelUnderLoad(t *testing.T) {
 			r.run("transfer", key, "100")
 		}
 		var stop atomic.Bool
-		var working errgroup.Group
+		working, failed := errgroup.WithContext(t.Context())
 		defer stop.Store(true)
 		for i, u := range users {
 			working.Go(func() error { return u.work(users[(i+1)%len(users)], &stop) })
@@ -85,12 +86,18 @@ func TestAChainOfTheLastReleaseMovesToTheKernelUnderLoad(t *testing.T) {
 		awaitRounds := func(n uint64) {
 			for _, u := range users {
 				before := u.rounds.Load()
-				r.await("a user's payments", func() bool { return u.rounds.Load() >= before+n })
+				r.await("a user's payments", func() bool {
+					must(t, context.Cause(failed)) // A user who has failed makes no more rounds.
+					return u.rounds.Load() >= before+n
+				})
 			}
 		}
 		awaitRounds(3)
 		r.announceKernel()
-		r.await("the kernel", func() bool { return r.status().Constants.BlockFuel > 0 })
+		r.await("the kernel", func() bool {
+			must(t, context.Cause(failed))
+			return r.status().Constants.BlockFuel > 0
+		})
 		awaitRounds(10)
 		stop.Store(true)
 		must(t, working.Wait())
