@@ -910,3 +910,16 @@ The golden deposits try again only on five messages that say the watcher is behi
 
 [The load](what-the-kernel-did-to-the-load.md) now executes the steps that a scenario names, and sends the mix on time from its first second. A second reader found both as strict. A figure for the first minute does not compare with earlier ones.
 [The outside check's](the-whole-check-on-edition-5.md) scripted user and its theme `last_copies` no longer depend on luck. Each had a second reader, whose corrections are in.
+
+## After `727021fe`: awaited seats, and the other fixes
+
+Each second reader was a model that had not written the change. They read, and ran no drill.
+
+| test | the change | the second reader |
+|---|---|---|
+| `broken-seats-small` and `broken-seats` | Five limits of each assumed that a slow seat is passed over. [They now follow the new rule](awaited-seats.md). `dead-seats` and its small form keep all the old limits, without the slow seats. | As strict as the rule allows, but for two bands, which were then tightened: 22 s from 75 s, and a p99 of 440 s from 930 s. The large drill has never been played with its new limits. |
+| `outvote-control` | Votes alone can no longer rob a seat that is away, so its liars claim too. | **Weaker, and not yet mended.** Its lie wins by a game, so it no longer shows that a theft by votes alone is caught, and it rests on a race of half a block. One liar should claim the truth until the seat is passed over, and the rest then only vote. |
+| The siege that must rob a seat | "Loses a window" became two windows. | **Not shown to be tight.** By the rule, just over one is enough. |
+| The gate's simulated shell | It has the new messages. | It had become weaker, since a gate that doubted a sound disk failed nothing. That check is back. |
+| The upgrade tests | They start from `727021fe`, and also found the default chain. | As strict, but nothing now rolls from `fb3032d8`, which is no longer promised. |
+| The payout's results and record | A record that cannot be written now stops the run before it sends. | None is less strict. |

@@ -13,6 +13,7 @@ All shared one crowded machine, so nothing here is a timing. [The bugs' index](b
 | the fixes of retentions, feeds, keys and `safe-to-stop` | 5420 to 5424 | 3 |
 | the fixes of lost histories | 5430, and 5470 by the outside check | 1 |
 | the fixes of payouts and key files | 5440 to 5446 | 5 |
+| the fixes of vetoes | 5450 to 5453 | 2 |
 | the fixes of blocks and rates | 5460 to 5466 | 1 |
 | the fixes of clients and pages | 5480 to 5485 | 5 |
 
@@ -48,6 +49,7 @@ Each was only read, unless it says otherwise.
 - A repair refuses top-ups until earlier epochs are paid, which may be never if a liar withholds the state.
 - With `account_fee` 0, the clients cannot see that a move opens a purse. A deployment that never fits a drain's block may raise `call_unit`.
 - A slow validator logs "a false claim has been made" when nobody lies (seen in a simulation).
+- A stuck validator may be awaited again whenever a light chain is quiet at a record, and so cost more than one window. `WithdrawalsWaitForSeat` needs 15 unbroken minutes, so it never names a flapping seat.
 - With `init --tls` and no `--twins`, the twin speaks plain text (seen once).
 
-**Not run at all:** a shortfall after a false claim, debts in another asset, a seat that lapses, backups under heavy load, power cuts that lose unsynced writes beside the new gate, old clients beside new nodes, and systemd.
+**Not run at all:** the bound of 700 blocks beside a hostile seat under the new rule, a shortfall after a false claim, debts in another asset, a seat that lapses, backups under heavy load, power cuts that lose unsynced writes beside the new gate, old clients beside new nodes, and systemd.
