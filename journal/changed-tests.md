@@ -923,3 +923,8 @@ Each second reader was a model that had not written the change. They read, and r
 | The gate's simulated shell | It has the new messages. | It had become weaker, since a gate that doubted a sound disk failed nothing. That check is back. |
 | The upgrade tests | They start from `727021fe`, and also found the default chain. | As strict, but nothing now rolls from `fb3032d8`, which is no longer promised. |
 | The payout's results and record | A record that cannot be written now stops the run before it sends. | None is less strict. |
+| The checker's rule `second_window` | It excuses a seat once for each epoch that a game wins. | As strict. No test has the boundary: they still pass if one excuse lasts for ever. |
+| The pool's twin | It counts the steps that are saved for a waiting call. | As strict. It fails with the old line put back. |
+| Four tests of paying once | Their orders last 10 s, and not 3 s. | As strict, since each wait grew with that. |
+| TypeScript's tests of providers and of pruning | They no longer race a real clock. | As strict for their subjects. The test of dear providers has no real one, and that of pruning would not notice pauses that grow. |
+| The test of a late seat | Its load only makes ticks. | As strict for today's rule. No test now sees `no veto` on the page. |

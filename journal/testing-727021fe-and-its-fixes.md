@@ -16,6 +16,8 @@ All shared one crowded machine, so nothing here is a timing. [The bugs' index](b
 | the fixes of vetoes | 5450 to 5453 | 2 |
 | the fixes of blocks and rates | 5460 to 5466 | 1 |
 | the fixes of clients and pages | 5480 to 5485 | 5 |
+| the second fixes of payouts, gates and lists | 5520 | 1 |
+| the second fixes of receipts and rates | 5530 to 5532 | 2 |
 
 So about half of the finds in a fix were that fix's own doing. Most were refusals or false alarms beside a dead node, a pruned block or an older release, which the fix's own test had left out.
 
@@ -35,6 +37,8 @@ Each was only read, unless it says otherwise.
 - A written-off withdrawal's event reads "rejected" at its old cursor, so whoever follows the feed never hears of it (seen once).
 - With three replicas that keep everything and one of those down, `reference_blocks` falls to the short retention, so a rerun may be told `reference_forgotten`.
 - A payout bids a cent under the rate, so it only ties. It took 20 blocks in one run.
+- If a file stands where a folder above another key's old orders was, every other key's payout exits 1 (seen). It sends nothing, and names `--ignore-key`.
+- In `FindInOwn`, a replica that is refilling may add its word after a short search. That is sound only while the gatherer's own search is whole.
 - `withdraw all --timeout 5s` may fail beside a second watcher that hangs.
 
 **Feeds and pages**

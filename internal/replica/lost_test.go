@@ -218,6 +218,44 @@ func TestARestoreThatTheWitnessesFindOutdatesOnlyTheReceiptsOfLostBlocks(t *test
 	})
 }
 
+// firstReceipt asks each replica in turn, without a pause that a block could fall into, until a majority has signed.
+func (c *cluster) firstReceipt(saved chain.Receipt) *api.SignedReceipt {
+	request := &api.AttestRequest{About: &api.AttestRequest_Id{Id: saved.ID.String()}, Majority: true}
+	for i := range 60_000 {
+		if answer, _ := once(c.members[i%len(c.members)]).Attest(c.ctx, request); answer.GetReceipt() != nil {
+			return answer.Receipt
+		}
+		time.Sleep(time.Millisecond)
+	}
+	c.t.Fatal("no receipt is signed")
+	return nil
+}
+
+func TestTheFirstReceiptAfterARestoreShowsThatLaterBlocksWereLost(t *testing.T) { // bug 5530
+	for name, told := range map[string]bool{"with the flag": true, "without it": false} {
+		simulateCase(t, name, func(t *testing.T) {
+			c := startCluster(t, 5, testConstants())
+			kept := c.payment()
+			c.pass(2)
+			images := c.images()
+			c.pass(20)
+			lost := c.receiptOf(c.payment())
+			for range 4 {
+				for _, m := range c.members {
+					m.stop()
+				}
+				for i, m := range c.members {
+					m.disk, m.cfg.Restored = copyOf(images[i]), told
+				}
+				c.launchAll()
+				if err := receipt.VerifyAgainst(lost, c.genesis.ID(), c.firstReceipt(kept)); !errors.Is(err, receipt.ErrRestored) {
+					t.Fatalf("the receipt of a lost block gives %v", err)
+				}
+			}
+		})
+	}
+}
+
 // copyFiles copies those files of a directory whose paths have some part.
 func copyFiles(t *testing.T, from, to *vfs.MemFS, dir, part string) {
 	for _, path := range slices.DeleteFunc(storagetest.Files(from, dir), func(path string) bool { return !strings.Contains(path, part) }) {

@@ -873,3 +873,6 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5494](bug-5494-a-restore-loses-an-issuers-stop.md): a restore lets a stopped issuer mint again at once (open).
 - [5500](bug-5500-unbond-named-the-old-rule-for-a-hand-over.md): `unbond` named the old rule for a hand-over.
 - [5520](bug-5520-a-lookup-for-each-old-directory.md): a payout looked up all its rows once for each directory that another key had used.
+- [5530](bug-5530-a-receipt-before-the-first-block.md): a receipt from before the first new block vouched for lost ones.
+- [5531](bug-5531-a-small-call-held-the-rate-up.md): one small call with no tip kept a large call out.
+- [5532](bug-5532-a-cent-over-the-rate-climbs.md): callers who add a cent make the rate climb.

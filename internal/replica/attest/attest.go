@@ -62,9 +62,13 @@ type statement = map[string]string
 
 // attest gives this replica's own signature, and how long a balance's proof took.
 func (a *Service) attest(ctx context.Context, request *api.AttestRequest) (_ *api.AttestResponse, proving time.Duration, _ error) {
-	var era, eraAfter uint64
-	if err := a.Reads.Read(ctx, func(*ledger.Ledger) { era = a.Applied.Era }); err != nil {
+	var era, eraAfter, outages uint64
+	if err := a.Reads.Read(ctx, func(*ledger.Ledger) { era, outages = a.Applied.Era, a.Applied.Outages }); err != nil {
 		return nil, 0, err
+	}
+	// Only the first block after an outage ends the history before it. A receipt without that would vouch for lost blocks.
+	if view, _ := a.Member.View(); (consensus.Position{Term: view.Term}).Outages() != outages {
+		return nil, 0, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has made no block since it was down; ask again"))
 	}
 	signed, answer := new(api.SignedReceipt), new(api.AttestResponse)
 	var block uint64 // The fact holds in every history that has this block.

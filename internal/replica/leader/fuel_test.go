@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 )
@@ -35,6 +36,38 @@ func TestALargeCallThatPaysNothingNeitherRaisesTheRateNorHoldsItUp(t *testing.T)
 	}
 	if going := w.rates(); !w.saved(large) || going.CallUnit > 1 {
 		t.Errorf("the others only meet the rate, and are told %v. It is %t that the large call is saved", going, w.saved(large))
+	}
+}
+
+// besideALargeCall has a large call wait with no tip, while a caller bids so much over the rate. It gives the highest rate.
+func besideALargeCall(w *world, margin uint64, untipped int) (saved bool, highest uint64) {
+	app, c := w.deploy(), w.rules.Constants()
+	w.call(0, app, c.BlockFuel/2, 1)
+	large := w.call(1, app, c.BlockSteps, 0)
+	for range 5 * rates.Hold {
+		w.commit(hearing.Lane{})
+		if w.saved(large) {
+			return true, highest
+		}
+		highest = max(highest, w.rates().CallUnit)
+		w.call(0, app, c.BlockFuel/8, w.rates().CallUnit+margin)
+		for range untipped {
+			w.call(2, app, c.BlockFuel/64, 0)
+		}
+	}
+	return false, highest
+}
+
+func TestSmallCallsWithNoTipDoNotHoldTheRateUpAgainstALargeOne(t *testing.T) { // bug 5531
+	if saved, rate := besideALargeCall(newWorld(t, 49_152, 8<<20), 0, 1); !saved {
+		t.Errorf("the large call is never saved, at rates of up to %d", rate)
+	}
+}
+
+func TestCallersWhoAddACentDoNotRaiseTheRateWhileFuelIsToSpare(t *testing.T) {
+	_, rate := besideALargeCall(newWorld(t, 49_152, 8<<20), 1, 0)
+	if bug := known.Bug(t, 5532); rate > 3 {
+		bug.Errorf("the rate has climbed to %d", rate)
 	}
 }
 
