@@ -18,6 +18,7 @@ All shared one crowded machine, so nothing here is a timing. [The bugs' index](b
 | the fixes of clients and pages | 5480 to 5485 | 5 |
 | the second fixes of payouts, gates and lists | 5520 | 1 |
 | the second fixes of receipts and rates | 5530 to 5532 | 2 |
+| the second fixes of vetoes | 5540 and 5541 | 2 |
 
 So about half of the finds in a fix were that fix's own doing. Most were refusals or false alarms beside a dead node, a pruned block or an older release, which the fix's own test had left out.
 
@@ -52,6 +53,7 @@ Each was only read, unless it says otherwise.
 - A `keep_from` above the chain's height seems to cut the retention, and the memory of references, to the least, with no warning.
 - A repair refuses top-ups until earlier epochs are paid, which may be never if a liar withholds the state.
 - With `account_fee` 0, the clients cannot see that a move opens a purse. A deployment that never fits a drain's block may raise `call_unit`.
+- A validator's stalls of just under 100 ticks, with one part between them, count as slowness. A starved one whose pauses pass 30 blocks is excused, and may never be put on probation.
 - A slow validator logs "a false claim has been made" when nobody lies (seen in a simulation).
 - A stuck validator may be awaited again whenever a light chain is quiet at a record, and so cost more than one window. `WithdrawalsWaitForSeat` needs 15 unbroken minutes, so it never names a flapping seat.
 - With `init --tls` and no `--twins`, the twin speaks plain text (seen once).

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // pace is a validator on a chain that confirms an epoch in every block, and records one in every 120.
@@ -63,6 +64,16 @@ func TestAProbationEndsOnlyForAValidatorThatKeepsUp(t *testing.T) {
 		if c.within == 0 && len(passed) > 0 || c.within > 0 && (len(passed) != 1 || passed[0] > began+c.within) {
 			t.Errorf("%s: its probation began at %d, and ended at %v", name, began, passed)
 		}
+	}
+}
+
+// A late seat holds the confirmed epoch still, so that any validator can reach it.
+func TestOneEpochInHalfAWindowEndsNoProbation(t *testing.T) {
+	bug, p := known.Bug(t, 5541), fallenBehind()
+	confirmed := p.executed + 1
+	p.reach(confirmed)
+	if p.review(&p.constants, p.height+p.constants.Window/2, confirmed); !p.holds() {
+		bug.Errorf("it is taken to keep up")
 	}
 }
 

@@ -51,6 +51,15 @@ func TestAValidatorOnProbationVotesForTheNewestConfirmedState(t *testing.T) {
 	}
 }
 
+// Messages wait in the open epoch, so it will soon have something to execute.
+func TestAValidatorOnProbationGivesNoVoteForAFetchedStateOnABusyChain(t *testing.T) {
+	bug, f := known.Bug(t, 5540), onAQuietChain(7)
+	f.probation.until, f.agenda.open.Messages = 1000, 50
+	if f.voteOnConfirmed().Valid() {
+		bug.Errorf("it votes, with nothing executed")
+	}
+}
+
 // A second lie would need no window.
 func TestAValidatorWithAnAlarmCanBeAwaitedAgainOnAQuietChain(t *testing.T) {
 	const epoch = 7

@@ -876,3 +876,5 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5530](bug-5530-a-receipt-before-the-first-block.md): a receipt from before the first new block vouched for lost ones.
 - [5531](bug-5531-a-small-call-held-the-rate-up.md): one small call with no tip kept a large call out.
 - [5532](bug-5532-a-cent-over-the-rate-climbs.md): callers who add a cent make the rate climb.
+- [5540](bug-5540-a-fetched-vote-on-a-busy-chain.md): a validator on probation votes for a fetched state on a busy chain.
+- [5541](bug-5541-a-late-seat-ends-a-probation.md): beside a late seat, a slow validator's probation soon ends.
