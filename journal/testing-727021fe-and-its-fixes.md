@@ -19,6 +19,7 @@ All shared one crowded machine, so nothing here is a timing. [The bugs' index](b
 | the second fixes of payouts, gates and lists | 5520 | 1 |
 | the second fixes of receipts and rates | 5530 to 5532 | 2 |
 | the second fixes of vetoes | 5540 and 5541 | 2 |
+| the third fixes of receipts and rates | 5550 | 1 |
 
 So about half of the finds in a fix were that fix's own doing. Most were refusals or false alarms beside a dead node, a pruned block or an older release, which the fix's own test had left out.
 

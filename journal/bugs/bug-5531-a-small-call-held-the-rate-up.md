@@ -4,6 +4,6 @@
 
 **The cause.** The rate lapsed only after a block in which every bid equalled it. A bid below the rate counted as one that led it.
 
-**The fix.** A bid at or below the rate counts as no tip.
+**The fix.** At a rate of one cent, a call with no tip does not keep the rate from lapsing. To discount every bid below the rate was [bug 5550](bug-5550-the-rate-fell-below-a-steady-tip.md).
 
 **The test.** `TestSmallCallsWithNoTipDoNotHoldTheRateUpAgainstALargeOne` failed before.

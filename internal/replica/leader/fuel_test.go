@@ -64,6 +64,19 @@ func TestSmallCallsWithNoTipDoNotHoldTheRateUpAgainstALargeOne(t *testing.T) { /
 	}
 }
 
+func TestTheRateStaysAboveASteadyTipThatTakesTheFuel(t *testing.T) { // bug 5550
+	w := newWorld(t, 49_152, 8<<20)
+	app, c := w.deploy(), w.rules.Constants()
+	w.call(1, app, c.BlockSteps, 0)
+	for i := range 3 * rates.Hold {
+		w.call(0, app, c.BlockFuel, 5)
+		w.call(2, app, c.BlockFuel/64, 0)
+		if w.commit(hearing.Lane{}); w.rates().CallUnit != 6 {
+			t.Fatalf("the rate after %d blocks is %d", i+1, w.rates().CallUnit)
+		}
+	}
+}
+
 func TestCallersWhoAddACentDoNotRaiseTheRateWhileFuelIsToSpare(t *testing.T) {
 	_, rate := besideALargeCall(newWorld(t, 49_152, 8<<20), 1, 0)
 	if bug := known.Bug(t, 5532); rate > 3 {

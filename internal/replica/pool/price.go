@@ -100,7 +100,8 @@ func (f *filling[T]) priceFuel() uint64 {
 	followers := 0
 	for _, w := range f.winners(fuelled...) {
 		s := share{w.bid, w.move.steps}
-		if paid = append(paid, s); s.bid <= going {
+		// A bid below the rate may be what set it, and must still count. But a rate of one cent need not have come from any tip.
+		if paid = append(paid, s); s.bid == going || s.bid == 0 && going == 1 {
 			s.bid, followers = 0, followers+1
 		}
 		led = append(led, s)
@@ -111,7 +112,7 @@ func (f *filling[T]) priceFuel() uint64 {
 	if !lacked.found() {
 		return 0
 	}
-	// A call of more steps than a block releases can wait while fuel is to spare, and pays nothing for that. If those who at most
+	// A call of more steps than a block releases can wait while fuel is to spare, and pays nothing for that. If those who only
 	// meet the rate then counted, it would rise without end, and keep that call out. So it lapses, and the call gets its turn.
 	if lacked.least > fresh {
 		if recent = u.fuelLed; going > 0 && followers > 0 && followers == len(paid) {
