@@ -928,3 +928,4 @@ Each second reader was a model that had not written the change. They read, and r
 | Four tests of paying once | Their orders last 10 s, and not 3 s. | As strict, since each wait grew with that. |
 | TypeScript's tests of providers and of pruning | They no longer race a real clock. | As strict for their subjects. The test of dear providers has no real one, and that of pruning would not notice pauses that grow. |
 | The test of a late seat | Its load only makes ticks. | As strict for today's rule. No test now sees `no veto` on the page. |
+| TypeScript's test of bug 5480 | Its ledger shows its floor by refusing `History`, and `reference_blocks` no longer matches that. The assertions are the same. | It has had none. |

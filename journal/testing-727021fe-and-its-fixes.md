@@ -19,7 +19,7 @@ All shared one crowded machine, so nothing here is a timing. [The bugs' index](b
 | the second fixes of payouts, gates and lists | 5520 | 1 |
 | the second fixes of receipts and rates | 5530 to 5532 | 2 |
 | the second fixes of vetoes | 5540 and 5541 | 2 |
-| the third fixes of receipts and rates | 5550 | 1 |
+| the third fixes of receipts, rates and clients | 5550 and 5551 | 2 |
 
 So about half of the finds in a fix were that fix's own doing. Most were refusals or false alarms beside a dead node, a pruned block or an older release, which the fix's own test had left out.
 
@@ -41,6 +41,8 @@ Each was only read, unless it says otherwise.
 - A payout bids a cent under the rate, so it only ties. It took 20 blocks in one run.
 - If a file stands where a folder above another key's old orders was, every other key's payout exits 1 (seen). It sends nothing, and names `--ignore-key`.
 - In `FindInOwn`, a replica that is refilling may add its word after a short search. That is sound only while the gatherer's own search is whole.
+- The fix of bug 5530 goes by the term. Images with memory pass no gate, so they could still sign a receipt before the first new block. So can a majority that runs `727021fe`.
+- Go refuses a key's raw bytes in a call's data only if all 32 are there. TypeScript refuses half.
 - `withdraw all --timeout 5s` may fail beside a second watcher that hangs.
 
 **Feeds and pages**

@@ -879,3 +879,4 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [5540](bug-5540-a-fetched-vote-on-a-busy-chain.md): a validator on probation votes for a fetched state on a busy chain.
 - [5541](bug-5541-a-late-seat-ends-a-probation.md): beside a late seat, a slow validator's probation soon ends.
 - [5550](bug-5550-the-rate-fell-below-a-steady-tip.md): the rate fell below a steady tip.
+- [5551](bug-5551-a-short-replica-called-a-move-lost.md): TypeScript called a move lost that one replica had pruned.

@@ -47,7 +47,7 @@ export function explainUndone(error: unknown): unknown {
  * whether the message's own still has it, and this throws Restored if not, or Pruned if the ledger cannot tell. client/message.go is the original.
  */
 export async function askAbout<T>(
-  ledger: Pick<Client['ledger'], 'move' | 'epoch' | 'status'>,
+  ledger: Pick<Client['ledger'], 'move' | 'epoch' | 'history'>,
   message: MessageID,
   ask: (place: MessageID) => Promise<T>,
   options: CallOptions,
@@ -56,7 +56,8 @@ export async function askAbout<T>(
   if (message.move) {
     const found = await ledger.move({ id: message.move }, options).catch(async (error) => {
       // A ledger that prunes cannot say that it lacks a move. But it does lack one whose place lies in the blocks that it keeps.
-      if (!(error instanceof Pruned) || error.unheard || !(await isKept(ledger, message.epoch, options))) throw error;
+      if (!(error instanceof Pruned) || error.unheard) throw error;
+      await expectKept(ledger, message.epoch, options);
     });
     const now = found?.move?.message;
     if (now?.epoch !== message.epoch || now.number !== (message.number ?? 0)) throw new Restored();
@@ -65,12 +66,10 @@ export async function askAbout<T>(
   return answer.value;
 }
 
-/** Says whether the ledger keeps every block of an epoch, as it does while that is open. It throws Pruned if it keeps none. */
-async function isKept(ledger: Pick<Client['ledger'], 'epoch' | 'status'>, number: bigint, options: CallOptions): Promise<boolean> {
+/** Throws Pruned unless a replica within reach keeps every block of an epoch, as each does while that is open. */
+async function expectKept(ledger: Pick<Client['ledger'], 'epoch' | 'history'>, number: bigint, options: CallOptions): Promise<void> {
   const { epoch } = await ledger.epoch({ number }, options);
-  if (!epoch?.closed) return true;
-  const { height, referenceBlocks } = await ledger.status({}, options);
-  return epoch.opened + referenceBlocks > height;
+  if (epoch?.closed) await ledger.history({ at: epoch.opened || 1n }, options);
 }
 
 /** Says whether the ledger has lost a block. A replica answers History only once it has every block that was committed before. */

@@ -42,10 +42,12 @@ for (const [name, ask] of Object.entries(questions)) {
   test(`the ${name} of a move that stands is given`, () => ask(restoredUnder(() => ({ move: callAt(0) }))));
 }
 
-test('a move whose block may be pruned is not called lost (bug 5480)', async () => {
+test('a move whose block may be pruned is not called lost (bugs 5480 and 5551)', async () => {
   const verdictIf = (Epoch) => {
-    const Status = () => ({ chain, head: chain, constants, height: 5000n, referenceBlocks: 1000n });
-    const client = clientOf({ Status, Epoch, Move: () => failure('out_of_range', 400), Verdict: () => ({ accepted: true }) }, { watchers });
+    const Status = () => ({ chain, head: chain, constants, height: 5000n, referenceBlocks: 10_000n }); // The other replicas keep more.
+    const pruned = () => failure('out_of_range', 400);
+    const History = ({ at }) => (at > 4000n ? { height: 5000n } : pruned());
+    const client = clientOf({ Status, Epoch, History, Move: pruned, Verdict: () => ({ accepted: true }) }, { watchers });
     return questions.verdict(client);
   };
   const epoch = (opened, closed) => () => ({ height: 5000n, epoch: { opened, closed } });
